@@ -29,9 +29,17 @@ The command line speaks the binary protocol over mutual TLS, and a token is no c
 
 The console gets its token by way of the gateway, so its page still connects to no other origin. Hopmail keeps no session and no refresh token, so any server takes any token, and there is nothing to replicate.
 
+### Approvals
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Who is the first person? | The outside sender of the message on which the command was recorded. For any other input nobody, so two must approve | The first step of the command's cause: a cause travels only once an agent has given a reason, and is text that hosts write. Or one approver for any command: whoever goes by way of a timer could then approve their own |
+| Where does an approval lie? | In the command, so it hops, is restored and ends with it | In the roster: approving would need its majority, and entries would outlive their commands |
+| What of a command with no deadline? | It is refused | It waits: an approval could then send a command that is days old |
+
 ## Cost
 
-A caller whose role has the right costs one comparison, as before, and builds no `Need`. Its ticket has a null in place of the caller, which is one byte in the log for each message from a client. Mail between agents meets no check. A cluster with no limited type pays one test of an empty list for each command.
+A caller whose role has the right costs one comparison, as before, and builds no `Need`. Its ticket has a null in place of the caller, which is one byte in the log for each message from a client. Mail between agents meets no check. A cluster with no limited type and no approvals pays a few tests of an empty list for each command, and keeps the name of its outside sender.
 
 ## What the tests found
 

@@ -6,6 +6,7 @@ import type { Caller, Status } from "./model";
 import type { Page } from "./page";
 import { agentPage } from "./pages/agent";
 import { agentsPage } from "./pages/agents";
+import { approvalsPage } from "./pages/approvals";
 import { clusterPage } from "./pages/cluster";
 import { feedsPage } from "./pages/feeds";
 import { auditPage, eventsPage } from "./pages/history";
@@ -23,13 +24,26 @@ const PAGES = new Map<string, Page>([
   ["cluster", clusterPage],
   ["hosts", hostsPage],
   ["holds", holdsPage],
+  ["approvals", approvalsPage],
   ["locks", locksPage],
   ["history", feedsPage],
   ["events", eventsPage],
   ["audit", auditPage],
   ["rights", rightsPage],
 ]);
-const TABS = ["overview", "agents", "hosts", "cluster", "holds", "locks", "history", "events", "audit", "rights"];
+const TABS = [
+  "overview",
+  "agents",
+  "hosts",
+  "cluster",
+  "holds",
+  "approvals",
+  "locks",
+  "history",
+  "events",
+  "audit",
+  "rights",
+];
 const CAUSES: Record<Cause, { badge: string; banner: string }> = {
   "sign-in": { badge: "Signed out", banner: "You are signed out" },
   connection: { badge: "Not connected", banner: "This page has lost its connection" },

@@ -2,7 +2,7 @@
 
 export type Role = "read" | "send" | "admin" | "granted";
 
-export type Right = "status" | "read" | "send" | "operate" | "hold" | "deploy" | "administer" | "command";
+export type Right = "status" | "read" | "send" | "operate" | "hold" | "approve" | "deploy" | "administer" | "command";
 
 export interface Grant {
   holder: string;

@@ -111,6 +111,27 @@ async function inTheConsole(): Promise<string> {
   return token;
 }
 
+async function approving(): Promise<void> {
+  await hopmail("devices", "require-approval", "tie");
+  await hopmail("grant", "group:control-room", "send,approve");
+  await asAna("send", "crew", "Close", '{"why": "storm"}');
+  let listed = "";
+  while (!listed.includes("hopmail approve")) {
+    listed = await asAna("approvals");
+  }
+  const { requests } = JSON.parse(await asAna("approvals", "--json"));
+  await assert.rejects(asAna("approve", "crew", requests[0].effect), /another person must approve/);
+  const page = await openConsole("bob", "#/approvals");
+  await see(page, "from @user:ana");
+  await page.screenshot({ path: "target/approvals.png" });
+  assert.doesNotMatch(await asAna("inspect", "crew"), /CONFIRMED/);
+  await press(page, "Approve");
+  await press(page, "Approve");
+  await see(page, "No command waits for approval.");
+  await page.goto(`${gateway}/#/agent?name=crew`);
+  await see(page, /CONFIRMED/);
+}
+
 async function grantsInTheConsole(): Promise<void> {
   await hopmail("grant", "user:root", "administer");
   const page = await openConsole("root", "#/rights");
@@ -146,7 +167,7 @@ async function withoutTheProvider(token: string): Promise<void> {
   await asAna("resume", "crew");
   const trail = JSON.parse((await https(`${gateway}/v1/audit`, pem(admin))).body).entries;
   const acts = trail.map(({ operator, action }: Record<string, string>) => `${operator} ${action}`);
-  for (const act of ["user:ana pause", "user:ana resume", "user:bob hold", "user:root grant"]) {
+  for (const act of ["user:ana pause", "user:ana resume", "user:bob approve", "user:bob hold", "user:root grant"]) {
     assert.ok(acts.includes(act), `${act} is not among ${acts}`);
   }
   await provider.start();
@@ -177,6 +198,9 @@ try {
   const { hosts } = JSON.parse((await https(`${gateway}/v1/hosts`, pem(admin))).body);
   await hopmail("grant", "group:control-room", "read,operate,hold", "--region", hosts[0].region);
   await commandLine();
+  await asAna("resume", "crew");
+  await approving();
+  await asAna("pause", "crew");
   const token = await inTheConsole();
   await grantsInTheConsole();
   await overHttp();

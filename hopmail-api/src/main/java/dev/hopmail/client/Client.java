@@ -172,6 +172,12 @@ public interface Client extends AutoCloseable {
      */
     CompletableFuture<Void> withdraw(String agent, String effectId);
 
+    /** The commands that wait for an approval which this client has the right to give. */
+    CompletableFuture<ApprovalRequests> approvals();
+
+    /** Approves one command, whose deadline stays. It is refused if this client asked for it, or has approved it already. */
+    CompletableFuture<Void> approve(String agent, String effectId);
+
     /**
      * Puts devices off limits: commands to them end as refused until the hold is released. It completes once the hold is in
      * force, or after 5 s with the hosts that it still waits for, so look at {@link HoldStatus#inForce}. It needs no roster.

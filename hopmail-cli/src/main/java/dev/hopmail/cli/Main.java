@@ -2,6 +2,7 @@ package dev.hopmail.cli;
 
 import dev.hopmail.cli.agent.AgentHistoryCommand;
 import dev.hopmail.cli.agent.AgentsCommand;
+import dev.hopmail.cli.agent.ApprovalsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
 import dev.hopmail.cli.agent.BroadcastCommand;
 import dev.hopmail.cli.agent.EventsCommand;
@@ -97,6 +98,8 @@ public final class Main {
             Orders.Retire.class,
             Orders.Resolve.class,
             Orders.Withdraw.class,
+            ApprovalsCommand.class,
+            ApprovalsCommand.Approve.class,
             HoldCommand.class,
             LocksCommand.class,
             UnlockCommand.class,

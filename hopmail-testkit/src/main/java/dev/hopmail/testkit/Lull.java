@@ -1,8 +1,10 @@
 package dev.hopmail.testkit;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.depot.leader.host.Parking;
 import dev.hopmail.core.depot.leader.query.Census;
+import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -17,9 +19,10 @@ final class Lull {
 
     static boolean in(SimCluster cluster) {
         List<DepotStatus> depots = depots(cluster).toList();
+        Policy policy = cluster.topology().map().rules();
         return depots.size() == cluster.founding().depots().size()
                 && depots.stream().noneMatch(depot -> depot.parcels() > 0 || hasStranded(cluster, depot))
-                && leaders(cluster).flatMap(SimServer.Running::agents).noneMatch(Lull::hasWork);
+                && leaders(cluster).flatMap(SimServer.Running::agents).noneMatch(agent -> hasWork(agent, policy));
     }
 
     private static boolean hasStranded(SimCluster cluster, DepotStatus depot) {
@@ -28,8 +31,8 @@ final class Lull {
                         host -> host.agents() > 0 && !cluster.host(host.name()).ready());
     }
 
-    /** Work that is parked or has raised an alert waits for an operator, and not for time. */
-    private static boolean hasWork(Resident agent) {
+    /** Work that is parked, lacks an approval or has raised an alert waits for an operator, and not for time. */
+    private static boolean hasWork(Resident agent, Policy policy) {
         if (agent.session == null || agent.health.isPaused() || Parking.parked(agent)) {
             return false;
         }
@@ -37,12 +40,12 @@ final class Lull {
             // A large agent loads for longer than the quiet that ends a wait.
             return true;
         }
+        Stream<Effects.Pending> heads = agent.effects.headStream().filter(effect -> !effect.awaitsApproval(policy));
         return Census.hasAlerts(agent)
-                ? agent.effects
-                        .headStream()
-                        .anyMatch(
-                                effect -> !effect.unknown() && effect.attempts().made() < FAILING_ATTEMPTS)
-                : agent.mailbox().waiting() + agent.outbox().size() + agent.effects.size() > 0;
+                ? heads.anyMatch(
+                        effect -> !effect.unknown() && effect.attempts().made() < FAILING_ATTEMPTS)
+                : agent.mailbox().waiting() + agent.outbox().size() > 0
+                        || heads.findAny().isPresent();
     }
 
     /** Not counting those that are parked. */

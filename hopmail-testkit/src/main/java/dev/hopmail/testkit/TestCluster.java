@@ -8,6 +8,7 @@ import dev.hopmail.api.StateMap;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.ApprovalRequest;
 import dev.hopmail.client.Broadcast;
 import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.CanaryStatus;
@@ -22,11 +23,13 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.client.Source;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -255,6 +258,27 @@ public final class TestCluster {
 
     public void release(Hold hold) {
         await(client().releaseHold(hold.id()));
+        settle();
+    }
+
+    /** Has each command to those devices wait for {@link #approve}. */
+    public void requireApproval(String... devices) {
+        await(Revocation.ofPolicy(
+                client, client.call(ClusterMap.ROSTER, new RosterRequest.RequireApproval(List.of(devices), true))));
+        settle();
+    }
+
+    /** The commands that wait for approval, the earliest deadline first. */
+    public List<ApprovalRequest> approvals() {
+        return await(client.approvals()).requests();
+    }
+
+    /** Approves it as that person. The test's own messages come from "ops". */
+    public void approve(ApprovalRequest request, String person) {
+        try (Client approver =
+                cluster.connect(cluster.addClientMachine(), CALL_TIMEOUT, new Identity(Identity.Role.ADMIN, person))) {
+            await(approver.approve(request.agent(), request.effect()));
+        }
         settle();
     }
 

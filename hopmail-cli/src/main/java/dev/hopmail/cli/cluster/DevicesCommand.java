@@ -15,7 +15,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "devices",
         description = "Say which host has each device, for agents to find it by.",
-        subcommands = {DevicesCommand.Listing.class, DevicesCommand.Assign.class, DevicesCommand.Unassign.class})
+        subcommands = {
+            DevicesCommand.Listing.class,
+            DevicesCommand.Assign.class,
+            DevicesCommand.Unassign.class,
+            DevicesCommand.RequireApproval.class
+        })
 public final class DevicesCommand {
     private DevicesCommand() {}
 
@@ -78,6 +83,37 @@ public final class DevicesCommand {
         int run(Operator operator) {
             operator.ask(new RosterRequest.UnassignDevices(devices));
             output.print(Map.of("unassigned", devices), "No host is assigned " + Names.summary(devices) + " now.");
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "require-approval",
+            description = "Have each command to those devices wait for a second person. With no name, list them.")
+    static final class RequireApproval extends OperatorCommand {
+        @Parameters(paramLabel = "DEVICE", description = "Their names, at any host.")
+        private List<String> devices = List.of();
+
+        @Option(names = "--off", description = "End that. Commands that wait are then sent.")
+        private boolean off;
+
+        @Override
+        int run(Operator operator) {
+            if (!devices.isEmpty()) {
+                operator.changePolicy(new RosterRequest.RequireApproval(devices, !off));
+            } else if (off) {
+                throw new IllegalArgumentException("name the devices that are to need no approval");
+            }
+            List<String> all = operator.map().rules().approvalDevices();
+            output.print(
+                    Map.of("approvalDevices", all),
+                    all.isEmpty()
+                            ? "No device requires approval."
+                            : "These require approval: " + String.join(", ", all));
+            devices.stream()
+                    .filter(device -> !off && !operator.knowsDevice(device))
+                    .forEach(device ->
+                            output.progress("Check the name: no host is assigned " + device + " or reports it."));
             return 0;
         }
     }

@@ -40,7 +40,7 @@ public final class GrantCommand extends OperatorCommand {
             index = "1",
             arity = "0..1",
             paramLabel = "RIGHTS",
-            description = "Some of status,read,send,operate,hold,deploy,administer. For a type: command.")
+            description = "Some of status,read,send,operate,hold,approve,deploy,administer. For a type: command.")
     private @Nullable String rights;
 
     @Option(names = "--region", paramLabel = "NAME", description = "Only that region's hosts and the agents on them.")

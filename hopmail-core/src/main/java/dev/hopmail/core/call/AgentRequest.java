@@ -61,7 +61,7 @@ public sealed interface AgentRequest extends Request {
             return switch (this) {
                 case Look _, ReadFailure _, Match _ -> Right.READ;
                 case LaneOp _, Ingest _ -> Right.SEND;
-                case Command _ -> Right.OPERATE;
+                case Command order -> order.verb() == Verb.APPROVE ? Right.APPROVE : Right.OPERATE;
             };
         }
 
@@ -187,7 +187,10 @@ public sealed interface AgentRequest extends Request {
         @Since(PATH_LEVEL)
         RESOLVE_PATH_IS_CLEAR,
         @Since(PATH_LEVEL)
-        RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR;
+        RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR,
+        /** The command whose id is its argument. */
+        @Since(8)
+        APPROVE;
 
         public static Verb notActed(boolean hostIsOff, boolean pathIsClear) {
             Verb vouching = hostIsOff ? RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR : RESOLVE_PATH_IS_CLEAR;

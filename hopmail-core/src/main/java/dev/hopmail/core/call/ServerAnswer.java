@@ -2,6 +2,7 @@ package dev.hopmail.core.call;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.ApprovalRequests;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
@@ -148,6 +149,10 @@ public sealed interface ServerAnswer extends Answer {
 
     @Tag(7)
     record Audit(List<AuditEntry> entries, @Since(8) long dropped) implements ServerAnswer {}
+
+    @Tag(161)
+    @Since(8)
+    record Approvals(ApprovalRequests waiting) implements ServerAnswer {}
 
     /** Of the {@code total} entries that a group has ever made, those after the first {@code before}. */
     @Tag(160)

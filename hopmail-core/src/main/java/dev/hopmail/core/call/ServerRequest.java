@@ -21,6 +21,7 @@ public sealed interface ServerRequest extends Request {
             case GetMap _, GetMapUpdate _, GetMapVersion _, GetStatus _ -> Right.STATUS;
             case ListResidents _, ListParcels _, ReadPage _, GetAudit _, ReadAudit _, GetEvents _ -> Right.READ;
             case RecordsWait _ -> Right.SEND;
+            case ListApprovals _ -> Right.APPROVE;
             case TrustDisk _, CommitRevocations _ -> Right.ADMINISTER;
             case FindDistrict _, FindDepots _ -> Right.SERVE;
         };
@@ -31,6 +32,8 @@ public sealed interface ServerRequest extends Request {
         return switch (this) {
             case ListResidents list -> list.query().need(list.query().filter().prefix());
             case RecordsWait word -> new Need.Named(right(), word.agent());
+            // Its answer has only what the caller's grants cover.
+            case ListApprovals _ -> new Need.Anywhere(right());
             // A page's random number comes only with a read that was allowed.
             case ListParcels _, ReadPage _ -> new Need.Anywhere(right());
             default -> Request.super.need();
@@ -125,6 +128,11 @@ public sealed interface ServerRequest extends Request {
     @Tag(160)
     @Since(8)
     record ReadAudit(long after, int limit) implements ServerRequest {}
+
+    /** Of a depot's leader. Answered with {@link ServerAnswer.Approvals}. */
+    @Tag(164)
+    @Since(8)
+    record ListApprovals() implements ServerRequest {}
 
     /** Of a group's leader. Answered with {@code Done} once its log counts that many of the map's revocations. */
     @Tag(237)

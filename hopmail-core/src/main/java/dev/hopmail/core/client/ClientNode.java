@@ -5,6 +5,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.ApprovalRequests;
 import dev.hopmail.client.Broadcast;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Diagnosis;
@@ -669,6 +670,16 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Void> withdraw(String agent, String effectId) {
         return done(order(agent, AgentRequest.Verb.WITHDRAW, effectId));
+    }
+
+    @Override
+    public CompletableFuture<ApprovalRequests> approvals() {
+        return submit(() -> ApprovalListing.take(calls));
+    }
+
+    @Override
+    public CompletableFuture<Void> approve(String agent, String effectId) {
+        return done(order(agent, AgentRequest.Verb.APPROVE, effectId));
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.store.Footprint;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,28 +17,45 @@ import org.jspecify.annotations.Nullable;
  * @param limitedTypes the types that command only where a grant says. A type stays here when its last grant goes, or taking a
  *     grant back would widen what it may do
  * @param signOn null if only certificates are taken
+ * @param approvalDevices those whose commands need a second person, {@linkplain HoldScope#fold folded} and sorted
  */
 public record Policy(
         long version,
         List<RightGrant> grants,
         List<String> limitedTypes,
-        @Nullable SignOn signOn) {
-    public static final Policy NONE = new Policy(0, List.of(), List.of(), null);
+        @Nullable SignOn signOn,
+        List<String> approvalDevices) {
+    public static final Policy NONE = new Policy(0, List.of(), List.of(), null, List.of());
 
     public Policy withGrants(Collection<RightGrant> all, Collection<String> types) {
         return new Policy(
                 version,
                 all.stream().distinct().sorted(RightGrant.ORDER).toList(),
                 types.stream().distinct().sorted().toList(),
-                signOn);
+                signOn,
+                approvalDevices);
     }
 
     public Policy numbered(long mapVersion) {
-        return new Policy(mapVersion, grants, limitedTypes, signOn);
+        return new Policy(mapVersion, grants, limitedTypes, signOn, approvalDevices);
     }
 
     public Policy withSignOn(@Nullable SignOn provider) {
-        return new Policy(version, grants, limitedTypes, provider);
+        return new Policy(version, grants, limitedTypes, provider, approvalDevices);
+    }
+
+    public Policy withApprovalDevices(Collection<String> folded) {
+        return new Policy(
+                version, grants, limitedTypes, signOn, folded.stream().sorted().toList());
+    }
+
+    public boolean requiresApproval(String device) {
+        return !approvalDevices.isEmpty() && Collections.binarySearch(approvalDevices, HoldScope.fold(device)) >= 0;
+    }
+
+    /** Whether it has a word on any command. */
+    public boolean limitsCommands() {
+        return !limitedTypes.isEmpty() || !approvalDevices.isEmpty();
     }
 
     /** Its own, and those of its groups. */
@@ -73,7 +92,7 @@ public record Policy(
     }
 
     long footprint() {
-        return (long) Footprint.NAME * limitedTypes.size()
+        return (long) Footprint.NAME * (limitedTypes.size() + approvalDevices.size())
                 + grants.stream()
                         .mapToLong(grant ->
                                 Footprint.ITEM + Footprint.ofTexts(grant.holder(), grant.region(), grant.prefix()))

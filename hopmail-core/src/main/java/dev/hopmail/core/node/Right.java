@@ -12,6 +12,7 @@ public enum Right {
     SEND,
     OPERATE,
     HOLD,
+    APPROVE,
     DEPLOY,
     ADMINISTER,
     /** Backups and restores, which read and replace the grants too. So only the admin role has it. */
@@ -34,7 +35,7 @@ public enum Right {
         return switch (this) {
             case STATUS, READ -> Identity.Role.READ;
             case SEND -> Identity.Role.SEND;
-            case OPERATE, HOLD, DEPLOY, ADMINISTER, RECOVER -> Identity.Role.ADMIN;
+            case OPERATE, HOLD, APPROVE, DEPLOY, ADMINISTER, RECOVER -> Identity.Role.ADMIN;
             case SERVE, COMMAND -> Identity.Role.HOST;
         };
     }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -9,7 +11,9 @@ import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides changes to who may do what. */
@@ -74,6 +78,25 @@ final class PolicyChanges {
                                     provider.groupsClaim()));
         }
         adopt(policy.withSignOn(provider));
+    }
+
+    void requireApproval(RosterRequest.RequireApproval order) {
+        Set<String> devices = new HashSet<>(policy.approvalDevices());
+        for (String device : order.devices()) {
+            String folded = HoldScope.fold(Limits.checkText("a device's", device));
+            if (folded.isEmpty()) {
+                throw new IllegalArgumentException("a device's name must not be blank");
+            } else if (order.required() ? devices.add(folded) : devices.remove(folded)) {
+                decision.audit(order.required() ? "require approval" : "end approval", device, "");
+            } else if (!order.required()) {
+                throw new HopmailException(Problem.CONFLICT, device + " requires no approval");
+            }
+            if (devices.size() > MOST_GRANTS) {
+                throw new HopmailException(
+                        Problem.CONFLICT, "at most " + MOST_GRANTS + " devices can require approval");
+            }
+        }
+        adopt(policy.withApprovalDevices(devices));
     }
 
     /** A limit on a misspelt type would bind nobody. */

@@ -320,6 +320,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
             case RosterRequest.GrantRights order -> new PolicyChanges(decision).grant(order);
             case RosterRequest.SetSignOn set -> new PolicyChanges(decision).signOn(set.provider());
+            case RosterRequest.RequireApproval order -> new PolicyChanges(decision).requireApproval(order);
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token, context.headroom());
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Finalize order -> upgrades.finalise(decision, order, watchers.up());

@@ -38,6 +38,7 @@ public final class Api {
     public static List<Route> routes(StatusFeed status, String authority) {
         return Stream.of(
                         AgentRoutes.ALL,
+                        ApprovalRoutes.ALL,
                         AuditRoutes.ALL,
                         BroadcastRoutes.ALL,
                         FailureRoutes.ALL,

@@ -12,7 +12,8 @@ final class DeviceRoutes {
     static final List<Route> ALL = List.of(
             Route.get("/v1/devices", DeviceRoutes::list, "after", "limit"),
             Route.order("/v1/devices/assign", DeviceRoutes::assign),
-            Route.order("/v1/devices/unassign", DeviceRoutes::unassign));
+            Route.order("/v1/devices/unassign", DeviceRoutes::unassign),
+            Route.order("/v1/devices/require-approval", DeviceRoutes::requireApproval));
 
     record Page(List<RosterAnswer.Device> devices, @Nullable String next) {}
 
@@ -37,6 +38,13 @@ final class DeviceRoutes {
     private static void unassign(Call call) {
         List<String> devices = devices(call.body("devices"));
         call.operator(devices).ask(new RosterRequest.UnassignDevices(devices));
+        call.context().status(204);
+    }
+
+    private static void requireApproval(Call call) {
+        Fields body = call.body("devices", "required");
+        var order = new RosterRequest.RequireApproval(devices(body), body.bool("required"));
+        call.operator(order.devices(), order.required()).changePolicy(order);
         call.context().status(204);
     }
 

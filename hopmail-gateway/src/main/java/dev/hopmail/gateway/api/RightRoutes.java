@@ -23,7 +23,7 @@ final class RightRoutes {
             List<String> groups,
             List<RightGrant> grants) {}
 
-    record Rights(List<RightGrant> grants, List<String> limitedTypes) {}
+    record Rights(List<RightGrant> grants, List<String> limitedTypes, List<String> approvalDevices) {}
 
     private RightRoutes() {}
 
@@ -52,7 +52,7 @@ final class RightRoutes {
         CompletableFuture<Long> count = call.client().rosterOrders();
         Policy policy = new Operator(call.client()).map().rules();
         call.offerTag(Subject.CLUSTER, count.join());
-        call.answer(new Rights(policy.grants(), policy.limitedTypes()));
+        call.answer(new Rights(policy.grants(), policy.limitedTypes(), policy.approvalDevices()));
     }
 
     private static void change(Call call, boolean given) {

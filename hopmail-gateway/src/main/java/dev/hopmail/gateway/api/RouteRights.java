@@ -78,6 +78,8 @@ final class RouteRights {
                     "POST /v1/undrain"),
             Right.HOLD,
             List.of("POST /v1/holds", "DELETE /v1/holds/{id}", "POST /v1/unlock"),
+            Right.APPROVE,
+            List.of("GET /v1/approvals", "POST /v1/approvals"),
             Right.DEPLOY,
             List.of(
                     "POST /v1/bundles",
@@ -98,6 +100,7 @@ final class RouteRights {
                     "POST /v1/balancing",
                     "POST /v1/devices/assign",
                     "POST /v1/devices/unassign",
+                    "POST /v1/devices/require-approval",
                     "POST /v1/revocations",
                     "POST /v1/grants/allow",
                     "POST /v1/grants/remove",

@@ -56,6 +56,7 @@ import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.leader.mail.Sweeper;
 import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
+import dev.hopmail.core.depot.leader.query.ApprovalQueue;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.ClientRequests;
 import dev.hopmail.core.depot.leader.query.Distributions;
@@ -318,6 +319,9 @@ public final class DepotLeader implements DepotEvents {
             case ServerRequest.GetAudit _ ->
                 context.confirm(() -> link.send(
                         CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit), state.auditDropped))));
+            case ServerRequest.ListApprovals _ ->
+                context.confirm(() ->
+                        link.send(CallFrame.Return.of(id, ApprovalQueue.list(state, context.topology(), caller))));
             case ServerRequest.ReadAudit read ->
                 context.confirm(() -> link.send(
                         CallFrame.Return.of(id, ServerAnswer.AuditRun.of(read, state.auditDropped, state.audit))));

@@ -248,6 +248,11 @@ public final class ClientRules {
                     ? agent.outbox().messages() + " messages, to all"
                     : queue.size() + " messages, to " + queue.receiver();
         }
+        if (command.verb() == AgentRequest.Verb.APPROVE) {
+            Effects.Pending effect = agent.effects.withId(agent.name, command.argument());
+            return command.argument()
+                    + (effect == null ? "" : ", for " + effect.act().device());
+        }
         Failure failure = command.verb() == AgentRequest.Verb.SKIP ? Skips.current(agent) : null;
         if (failure == null) {
             return command.argument();
@@ -303,6 +308,9 @@ public final class ClientRules {
             }
             case DECLINE -> {
                 return "this order was refused; look again";
+            }
+            case APPROVE -> {
+                return effects.approve(agent, command.argument(), operator);
             }
             case WITHDRAW -> {
                 return effects.withdraw(agent, command.argument(), operator);

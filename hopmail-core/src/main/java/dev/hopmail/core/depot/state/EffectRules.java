@@ -154,6 +154,20 @@ final class EffectRules {
                 : reason + "; the last attempt: " + effect.attempts().error();
     }
 
+    /** Counts one approval, or says why it cannot. Only the leader knows whether the device requires any. */
+    @Nullable
+    String approve(Resident agent, String id, String approver) {
+        Effects.Pending effect = agent.effects.withId(agent.name, id);
+        if (effect == null || effect.unknown() || effect.act().read()) {
+            return agent.name + " has no command " + id + " that waits; it may have ended already";
+        }
+        String objection = effect.backing().objectionTo(approver);
+        if (objection == null) {
+            agent.effects.replace(effect.approvedBy(approver));
+        }
+        return objection;
+    }
+
     /** Stops all further attempts, or says why it cannot. One that is under way still gets its true outcome. */
     @Nullable
     String withdraw(Resident agent, String id, String operator) {

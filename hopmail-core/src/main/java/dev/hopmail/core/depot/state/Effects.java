@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.AttemptException.Reach;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.store.Footprint;
@@ -112,7 +113,34 @@ public final class Effects {
             @Since(4) boolean behindBound,
             @Since(5) @Nullable SteadyTime recorded,
             @Since(8) Action.@Nullable Within within,
-            @Since(8) long book) {
+            @Since(8) long book,
+            @Since(8) @Nullable Backers backers) {
+
+        public Backers backing() {
+            return backers == null ? Backers.NONE : backers;
+        }
+
+        /** Whether it lacks an approval that its next attempt needs. */
+        public boolean awaitsApproval(Policy policy) {
+            return policy.requiresApproval(act.device())
+                    && !act.read()
+                    && !released
+                    && backing().missing() > 0;
+        }
+
+        Pending approvedBy(String approver) {
+            return new Pending(
+                    number,
+                    act,
+                    released,
+                    unknown,
+                    attempts,
+                    behindBound,
+                    recorded,
+                    within,
+                    book,
+                    backing().with(approver));
+        }
 
         /** Empty unless it has been timed without a break. */
         public OptionalLong ageMicros(SteadyTime now) {
@@ -121,12 +149,12 @@ public final class Effects {
 
         private Pending retimed(SteadyTime sent, SteadyTime landed) {
             SteadyTime here = recorded == null ? null : recorded.converted(sent, landed);
-            return new Pending(number, act, released, unknown, attempts, behindBound, here, within, book);
+            return new Pending(number, act, released, unknown, attempts, behindBound, here, within, book, backers);
         }
 
         private Pending olderBy(long micros) {
             SteadyTime earlier = recorded == null ? null : recorded.plusMicros(-micros);
-            return new Pending(number, act, released, unknown, attempts, behindBound, earlier, within, book);
+            return new Pending(number, act, released, unknown, attempts, behindBound, earlier, within, book, backers);
         }
 
         /** When its age reaches its time limit. */
@@ -156,15 +184,25 @@ public final class Effects {
 
         private Pending recordedAt(long micros) {
             return new Pending(
-                    number, act.recordedAt(micros), released, unknown, attempts, behindBound, recorded, within, book);
+                    number,
+                    act.recordedAt(micros),
+                    released,
+                    unknown,
+                    attempts,
+                    behindBound,
+                    recorded,
+                    within,
+                    book,
+                    backers);
         }
 
         Pending with(boolean nowReleased, Attempts changed) {
-            return new Pending(number, act, nowReleased, unknown, changed, behindBound, recorded, within, book);
+            return new Pending(
+                    number, act, nowReleased, unknown, changed, behindBound, recorded, within, book, backers);
         }
 
         Pending asUnknown() {
-            return new Pending(number, act, true, true, attempts, behindBound, recorded, within, book);
+            return new Pending(number, act, true, true, attempts, behindBound, recorded, within, book, backers);
         }
     }
 
@@ -230,8 +268,8 @@ public final class Effects {
         return releasedUnder == incarnation;
     }
 
-    void record(Action.Act act, boolean behindBound, SteadyTime now, long book) {
-        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now, null, book));
+    void record(Action.Act act, boolean behindBound, SteadyTime now, long book, @Nullable Backers backers) {
+        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now, null, book, backers));
     }
 
     /** Makes the deadline of the effect that was recorded last a duration. */
@@ -247,7 +285,8 @@ public final class Effects {
                     last.behindBound(),
                     last.recorded(),
                     within,
-                    last.book()));
+                    last.book(),
+                    last.backers()));
         }
     }
 
@@ -375,8 +414,7 @@ public final class Effects {
         return byNumber.get(number);
     }
 
-    @Nullable
-    Pending withId(String agent, String id) {
+    public @Nullable Pending withId(String agent, String id) {
         return byNumber.values().stream()
                 .filter(effect -> effect.act().id(agent, effect.number()).equals(id))
                 .findFirst()

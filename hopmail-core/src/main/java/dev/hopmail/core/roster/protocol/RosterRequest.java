@@ -49,6 +49,7 @@ public sealed interface RosterRequest extends Request {
                     Allow _,
                     GrantRights _,
                     SetSignOn _,
+                    RequireApproval _,
                     Revoke _,
                     PutToken _,
                     Finalize _,
@@ -197,6 +198,11 @@ public sealed interface RosterRequest extends Request {
     @Tag(162)
     @Since(8)
     record SetSignOn(@Nullable SignOn provider) implements Change {}
+
+    /** Has each command to those devices wait for a second person, or ends that. */
+    @Tag(163)
+    @Since(8)
+    record RequireApproval(List<String> devices, boolean required) implements Change {}
 
     /**
      * Replaces a bridge's note, but only if it is the expected one. An empty text stands for no note, so two empty ones only

@@ -82,7 +82,7 @@ class LargeSnapshotTest {
 
     private void addEffects(Resident agent) {
         for (int i = 0; i < 70; i++) {
-            agent.effects.record(act("device " + i % 3, payload()), true, new SteadyTime(1, i), 0);
+            agent.effects.record(act("device " + i % 3, payload()), true, new SteadyTime(1, i), 0, null);
         }
     }
 

@@ -34,7 +34,8 @@ class RestoreRulesTest {
                         .recordedAt(5),
                 false,
                 SteadyTime.NONE,
-                0);
+                0,
+                null);
     }
 
     @BeforeEach

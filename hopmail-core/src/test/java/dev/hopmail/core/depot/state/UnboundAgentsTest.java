@@ -50,7 +50,8 @@ class UnboundAgentsTest {
                     new Action.Act("gear", device, Payload.EMPTY, 0, false, "", 0, false, null, false, 0, "", 0),
                     false,
                     SteadyTime.NONE,
-                    0);
+                    0,
+                    null);
         }
         load(4);
 

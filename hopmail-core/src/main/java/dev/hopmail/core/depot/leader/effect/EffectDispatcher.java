@@ -267,7 +267,8 @@ public final class EffectDispatcher implements Reviewer {
             }
             long leftMicros = effect.act().deadlineMicros() - micros(agent, effect);
             if (leftMicros < 0) {
-                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
+                String waited = offLimits.awaitsApproval(effect) ? ", while it waited for approval" : "";
+                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED + waited);
                 // One that is busy stays, and the judged time can step back to before its deadline.
                 wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
                 continue;
@@ -368,6 +369,7 @@ public final class EffectDispatcher implements Reviewer {
         long wait = noRoom
                         || offLimits.awaitsHolds(effect)
                         || offLimits.awaitsHost(agent, effect)
+                        || offLimits.awaitsApproval(effect)
                         || offLimits.awaitsRegister(effect)
                         || heldByPause(agent, effect)
                         || heldByDrain(agent, effect)

@@ -76,10 +76,12 @@ public final class OffLimits {
                 && unknown.on(effect.act().device()).anyMatch(mayHaveMoved);
     }
 
+    boolean awaitsApproval(Effects.Pending effect) {
+        return effect.awaitsApproval(policy());
+    }
+
     boolean any() {
-        return !holds.book.active().isEmpty()
-                || !unknown.isEmpty()
-                || !policy().limitedTypes().isEmpty();
+        return !holds.book.active().isEmpty() || !unknown.isEmpty() || policy().limitsCommands();
     }
 
     /** Why the command gets no further attempt, or null. */
@@ -102,6 +104,8 @@ public final class OffLimits {
             return "its agent's type " + agent.type + " has no grant to command "
                     + (region.isEmpty() ? "a device that could be in any region" : "in region " + region)
                     + " as " + agent.name + ". See: hopmail grant";
+        } else if (awaitsApproval(effect) && effect.act().deadlineMicros() == 0) {
+            return effect.act().device() + " requires approval, so its command needs a deadline";
         }
         String connector = effect.act().connector();
         return unknown.on(effect.act().device())

@@ -114,7 +114,8 @@ public final class ClientRequests implements Reviewer {
     }
 
     private void judge(Resident agent, Envelope envelope, Body.Query query) {
-        Answer refusal = refusal(agent, query.op());
+        Answer denial = CommandRights.denial(agent, query, context.topology());
+        Answer refusal = denial != null ? denial : refusal(agent, query.op());
         if (refusal != null) {
             answer(agent, envelope, refusal);
         } else if (query.op() instanceof AgentRequest.Command order && !order.counted()) {

@@ -1,0 +1,170 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Turn;
+import dev.hopmail.client.ApprovalRequest;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A device that requires approval acts only on a command that two people stand behind. */
+class ApprovalsTest extends GrantedGrid {
+    private final ClientNode ana = person("ana", "desk");
+    private final ClientNode bob = person("bob", "desk");
+
+    @BeforeEach
+    void requireApproval() {
+        grant("group:desk", "send,approve", "", "");
+        changePolicy(new RosterRequest.RequireApproval(List.of("Tie"), true));
+    }
+
+    private void anaAsks(Consumer<Turn> turn) {
+        grid.await(ana.sender("user:ana/desk").send(CREW, grid.script(turn)));
+        grid.runSeconds(3);
+    }
+
+    private List<ApprovalRequest> waiting() {
+        return grid.await(bob.approvals()).requests();
+    }
+
+    private void approve(ClientNode by, ApprovalRequest request) {
+        grid.await(by.approve(request.agent(), request.effect()));
+        grid.runSeconds(1);
+    }
+
+    @Test
+    void anotherPersonsApprovalSendsJustThatCommand() {
+        anaAsks(turn -> {
+            turn.effect(close("host-1"));
+            turn.effect(Effect.at("host-1", GATEWAY, "tie", "open"));
+            turn.effect(Effect.at("host-1", GATEWAY, "tap", "raise"));
+        });
+        ApprovalRequest first = waiting().getFirst();
+
+        assertThat(first.requester()).isEqualTo("user:ana");
+        assertThatThrownBy(() -> approve(ana, first)).hasMessageContaining("another person must approve");
+        assertThat(grid.operated).containsExactly("raise@host-1");
+        approve(bob, first);
+        grid.runSeconds(70);
+
+        assertThat(grid.operated).containsExactly("raise@host-1", "close@host-1");
+        assertThat(List.copyOf(grid.outcomes).getLast())
+                .matches(end ->
+                        end.status() == Outcome.Status.EXPIRED && end.detail().contains("approval"));
+        assertThat(grid.await(grid.client.audit()))
+                .filteredOn(entry -> entry.action().equals("approve"))
+                .map(AuditEntry::operator)
+                .containsExactly("user:bob");
+    }
+
+    @Test
+    void aCommandThatNobodyAskedForDirectlyNeedsTwoApprovals() {
+        grid.on("timer", turn -> turn.effect(close("host-1")));
+        anaAsks(turn -> turn.setTimer("timer", Duration.ofSeconds(1)));
+        ApprovalRequest request = waiting().getFirst();
+
+        approve(ana, request);
+        assertThatThrownBy(() -> approve(ana, request)).hasMessageContaining("needs another person");
+        assertThat(grid.attempts).isEmpty();
+        approve(bob, request);
+        assertThat(grid.operated).containsExactly("close@host-1");
+    }
+
+    @Test
+    void anApprovalPassesNeitherTheDeadlineNorAHold() {
+        anaAsks(turn -> turn.effect(close("host-1").within(Duration.ofSeconds(5))));
+        ApprovalRequest late = waiting().getFirst();
+        grid.runSeconds(5);
+        anaAsks(turn -> turn.effect(close("host-1")));
+        ApprovalRequest held = waiting().getFirst();
+        hold(TIE);
+
+        assertThatThrownBy(() -> approve(bob, late)).hasMessageContaining("may have ended");
+        assertThatThrownBy(() -> approve(bob, held)).hasMessageContaining("may have ended");
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.EXPIRED, Outcome.Status.REFUSED);
+        assertThat(grid.attempts).isEmpty();
+    }
+
+    @Test
+    void aCommandWithNoDeadlineIsRefusedAndAReadGoesOn() {
+        anaAsks(turn -> {
+            turn.effect(close("host-1").withoutDeadline());
+            turn.read(DeviceRead.at("host-1", GATEWAY, "tie"));
+        });
+
+        assertThat(grid.outcomes).singleElement().matches(end -> end.detail().contains("needs a deadline"));
+        assertThat(grid.readings).singleElement().matches(reading -> reading.answered());
+        assertThat(grid.operated).isEmpty();
+    }
+
+    @Test
+    void approvalsOutlastAHopAndALeadersDeath() {
+        String far = farHost();
+        grid.on("timer", turn -> {
+            turn.hop(far);
+            turn.effect(close(far).within(Duration.ofMinutes(5)));
+        });
+        anaAsks(turn -> turn.setTimer("timer", Duration.ofSeconds(1)));
+        approve(ana, waiting().getFirst());
+
+        var leader = grid.cluster.leadingServer(depotOf(far)).orElseThrow();
+        leader.machine().kill();
+        grid.runSeconds(10);
+
+        assertThat(grid.attempts).isEmpty();
+        assertThat(waiting().getFirst().approvers()).containsExactly("user:ana");
+        approve(bob, waiting().getFirst());
+        assertThat(grid.operated).containsExactly("close@" + far);
+    }
+
+    @Test
+    void aRegionsApproverSeesAndApprovesOnlyItsOwnDevices() {
+        grant("user:eve", "approve,operate", near, "");
+        ClientNode eve = person("eve");
+        // The first keeps the agent in eve's region, with a command for another.
+        anaAsks(turn -> {
+            turn.effect(close("host-1"));
+            turn.hop(elsewhere);
+            turn.effect(close(elsewhere));
+        });
+        ApprovalRequest foreign = waiting().stream()
+                .filter(request -> request.host().equals(elsewhere))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(grid.host()).isEqualTo("host-1");
+        assertThat(grid.await(eve.approvals()).requests())
+                .map(ApprovalRequest::host)
+                .containsExactly("host-1");
+        assertDenied(eve.approve(CREW, foreign.effect()), "lacks the right to approve");
+        assertDenied(eve.withdraw(CREW, foreign.effect()), "lacks the right to operate");
+    }
+
+    @Test
+    void aCommandThatWaitsForARetryMeetsANewRequirement() {
+        changePolicy(new RosterRequest.RequireApproval(List.of("tie"), false));
+        grid.failure = AttemptException.notSent("no connection");
+        anaAsks(turn -> turn.effect(close("host-1")));
+
+        changePolicy(new RosterRequest.RequireApproval(List.of("tie"), true));
+        grid.failure = null;
+        grid.runSeconds(20);
+
+        assertThat(grid.operated).isEmpty();
+        approve(bob, waiting().getFirst());
+        assertThat(grid.operated).containsExactly("close@host-1");
+    }
+}
