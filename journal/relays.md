@@ -28,3 +28,36 @@ A leader's log adds 1,250, at 312 batches a second, and its server's two seats a
 - **Relays are probed.** The first version left a relay only after a timeout. But on the grid three in ten servers that lead nothing were starved, with round trips of up to 160 ms against 3 to 11. Many such delays are too short for a timeout.
 - **Each pair of cells owns a fixed share of the servers.** The first version dealt the free servers out by rendezvous hashing, where one leader's move can shift several other relays.
 - **A relay is blamed only while another is heard.** Otherwise a leader whose own line stalls would shun them all.
+
+## Measured
+
+**In the simulator,** with 200 servers, 140 depots, 40 homes and a second of 1,000,000 messages (`RelaysTest`, with `-Dmesh.relayMillis=N`). Its lines are steady, its processors unlimited, and it has no bare acknowledgments.
+Each depot has one host, so only the trunks have long gaps.
+
+| `relayMillis` | A leader's packets a second on trunks | The busiest other server's | All trunks' | p50, ms | p99.9 |
+|---|---|---|---|---|---|
+| 0 | 9,119 | 2,350 | 681,000 | 37.9 | 57.0 |
+| 8 | 2,583 | 12,738 | 391,000 | 33.5 | 43.7 |
+| 14 | 1,880 | 9,365 | 293,000 | 37.3 | 54.1 |
+
+**On real sockets,** four cores bore 14 servers with 9 depots, at 3,600 messages a second and `gatherPackets=100`. They were saturated, so the latencies say little. Each run happened once.
+
+| | Servers' segments a message | Their µs a message | p50, ms | p99.9 |
+|---|---|---|---|---|
+| Direct | 6.8 | 777 | 77 | 290 |
+| `relayMillis=8` | 7.9 | 812 | 76 | 256 |
+
+So at that size relays lose, as they should: two links at 8 ms have as many packets as eight at 32, and the relays' own come on top. That is why they need 64 servers.
+The five checks also held with relays through two pauses, a kill of two servers and a blackout of one.
+
+Sealing and opening a frame of 200 bytes take 1 µs together in a warm loop, and leave 2.8 KB of garbage.
+
+**Relays are off by default.** Nothing above shows what one more crossing and one more server's stalls do to the tail on real machines.
+
+## The rest of the mesh
+
+None of these has been measured.
+
+- **Homes.** With [address books](address-books.md), a leader sends its homes little but 95 reports a second. Leading homes beside depots would save about 400 segments a second, and load the busiest machines. `--homes` already chooses fewer.
+- **Bare acknowledgments** follow frames that break a trunk's cadence: forwarded mail, hops and reports. Address books end most of the first, and a link to a relay always has a packet to carry one.
+- **Logs.** `--tuning batchMicros=5000` should cut their packets by a third, for about 2 ms a message.

@@ -3,6 +3,7 @@ package dev.hopmail.sim.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -14,6 +15,7 @@ import dev.hopmail.sim.world.World;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -33,6 +35,9 @@ final class RelaysTest {
     private static final class Run {
         final Fleet fleet;
         final Team all;
+        /** From the first district to the second. */
+        final Team pair;
+
         final FlowChecks checks;
 
         Run(int relayServers) {
@@ -45,6 +50,8 @@ final class RelaysTest {
             all = fleet.team("all", 10 * DEPOTS, fleet.hosts);
             all.rate(0, 150 * DEPOTS).rate(seconds, 0);
             all.hopNanos = 5 * World.SECOND;
+            pair = fleet.team("from", 5, fleet.hosts.subList(0, 1)).rate(0, 50).rate(seconds, 0);
+            pair.receivers = fleet.team("to", 5, fleet.hosts.subList(1, 2));
             fleet.start(2 * World.SECOND);
             fleet.runTo(3);
             checks = new FlowChecks(fleet);
@@ -127,6 +134,36 @@ final class RelaysTest {
     @Test
     void aFrozenRelayCostsLittleAndItsLateFramesNothing() {
         survives((_, relay) -> Objects.requireNonNull(relay.process()).pause(400 * World.MILLI));
+    }
+
+    @Test
+    void aFrozenRelayDelaysNoOtherPair() {
+        Run run = new Run(SERVERS);
+        Fleet fleet = run.fleet;
+        Member<?> sender = fleet.cluster
+                .leader(fleet.depotOf(fleet.hosts.get(0)))
+                .orElseThrow()
+                .member();
+        Member<?> receiver = fleet.cluster
+                .leader(fleet.depotOf(fleet.hosts.get(1)))
+                .orElseThrow()
+                .member();
+        Map<String, List<String>> relays = sender.env().relays().plan().relays();
+        String theirs = Objects.requireNonNull(relays.get(receiver.server())).getFirst();
+        String other = relays.values().stream()
+                .map(List::getFirst)
+                .filter(relay -> !relay.equals(theirs))
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+        fleet.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> machine.name().equals(other))
+                .forEach(machine -> Objects.requireNonNull(machine.process()).pause(World.SECOND));
+        run.checks.drainsBy(8);
+
+        assertThat(fleet.traffic.worst(run.all, 3, 4)).isGreaterThan(80);
+        assertThat(fleet.traffic.worst(run.pair, 3, 4)).isLessThan(50);
     }
 
     @Test
