@@ -176,3 +176,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Thin and metered lines](thin-lines.md) |
 | | [The spool](spool.md) |
 | | [The IEC 104 connector](iec104.md) |
+| | [Hosts renew their own certificates](host-renewals.md) |

@@ -13,6 +13,7 @@ import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.server.ServerProcess;
+import dev.hopmail.runtime.tls.IssuerFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -98,6 +99,7 @@ public final class ServerCommand implements Callable<Integer> {
                         DevicesFile.read(folder),
                         folder.founding().path()));
 
+        server.signWith(new IssuerFolder(folder.issuerFolder(), network.credentials()));
         if (!"off".equals(http)) {
             Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds(), server::verdict);
         }

@@ -53,6 +53,9 @@ public enum Feature {
     /** A host forwards the events in its spool, and says when that loses any. */
     EVENT_SPOOL(8),
 
+    /** A host asks a server to sign its next certificate. */
+    HOST_RENEWALS(8),
+
     /** A parcel carries the head of a mailbox, and the rest follows. */
     MAILBOX_TAILS(8);
 

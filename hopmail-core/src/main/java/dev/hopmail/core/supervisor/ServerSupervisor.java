@@ -54,6 +54,7 @@ public final class ServerSupervisor implements Node {
     private final Settling settling;
     private final FormedGroups formed;
     private final Relays relays;
+    private final Renewals renewals;
     private final LineMonitor lines;
     private final Staging staging;
     private final Promises promises;
@@ -91,6 +92,7 @@ public final class ServerSupervisor implements Node {
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
+        renewals = new Renewals(env, relays, this::topology);
         lines = new LineMonitor(env, server, members, roster::send);
         promises = new Promises(env, server, area);
         strays = new StrayDialler(env);
@@ -123,6 +125,11 @@ public final class ServerSupervisor implements Node {
     /** Lets operators restart this server, by an action that ends the process. Only before it starts. */
     public void allowRestart(Runnable exit) {
         this.exit = exit;
+    }
+
+    /** Lets hosts renew their certificates here. Only before it starts. */
+    public void signWith(Renewals.Issuer issuer) {
+        renewals.signWith(issuer);
     }
 
     /** As of its last beat, or null if it has had none. On any thread. */
@@ -332,6 +339,7 @@ public final class ServerSupervisor implements Node {
                                         : answer);
                     }
                 });
+            case SupervisorRequest.Renew renew when host != null -> renewals.ask(caller, renew, reply);
             // This map may lack a new host, which would not say it again.
             case SupervisorRequest.Report report when isHost -> relays.pass(caller, report, reply);
             case SupervisorRequest.ReadVersion read

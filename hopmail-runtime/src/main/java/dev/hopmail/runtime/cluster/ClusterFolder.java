@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * <pre>
  * cluster.toml       servers, groups, hosts and connectors
  * authority/         the key that signs credentials; only where the cluster was made
+ * issuer/            a copy of that, with which a server renews hosts' certificates
  * credentials/NAME/  one identity's certificate and key
  * data/NAME/         a server's logs and last map, or the servers that a host has learned of
  * founded/           whether the cluster was founded from here, and which groups have run here
@@ -223,6 +224,10 @@ public final class ClusterFolder {
 
     private Path authorityPath() {
         return path.resolve("authority");
+    }
+
+    public Path issuerFolder() {
+        return path.resolve("issuer");
     }
 
     public boolean hasAuthority() {

@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.supervisor.Renewals;
 import dev.hopmail.core.supervisor.ServerSupervisor;
 import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.runtime.cluster.FoundingFolder;
@@ -53,6 +54,7 @@ public final class ServerProcess implements AutoCloseable {
     private @Nullable NodeLoop supervisor;
     private volatile Supplier<Watchdog.@Nullable Verdict> verdict = () -> null;
     private boolean listening;
+    private volatile Renewals.Issuer issuer = Renewals.Issuer.NONE;
     private long stoppedFor;
     private boolean noting;
 
@@ -138,6 +140,7 @@ public final class ServerProcess implements AutoCloseable {
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
         supervisor = loop;
         ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, seen, members, staged);
+        steward.signWith((host, key) -> issuer.sign(host, key));
         if (settings.exit() != null) {
             steward.allowRestart(settings.exit());
         }
@@ -268,6 +271,11 @@ public final class ServerProcess implements AutoCloseable {
         // A still higher era may have been heard of meanwhile.
         followSoon();
         return files.equals(storage);
+    }
+
+    /** Lets hosts renew their certificates here. */
+    public void signWith(Renewals.Issuer given) {
+        issuer = given;
     }
 
     @Override

@@ -84,7 +84,14 @@ final class Pem {
     }
 
     static void write(Path file, List<X509Certificate> certificates) {
-        StringBuilder text = new StringBuilder();
+        write(file, certificates, new StringBuilder());
+    }
+
+    static void write(Path file, List<X509Certificate> certificates, PrivateKey key) {
+        write(file, certificates, new StringBuilder(block("PRIVATE KEY", key.getEncoded())));
+    }
+
+    private static void write(Path file, List<X509Certificate> certificates, StringBuilder text) {
         try {
             for (X509Certificate certificate : certificates) {
                 text.append(block("CERTIFICATE", certificate.getEncoded()));

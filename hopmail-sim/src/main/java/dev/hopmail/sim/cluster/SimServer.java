@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -200,6 +201,7 @@ public final class SimServer {
         Seen seen = Seen.in(folder.seen());
         steward = new ServerSupervisor(
                 thread, machine.name(), seed, folder, seen, new Crew(process, seen), new SimStaging(this, process));
+        steward.signWith((_, key) -> CompletableFuture.completedFuture(key));
         ServerSupervisor started = steward;
         process.revokes(peer ->
                 peer.role() == Identity.Role.SERVER && started.topology().revokes(peer));

@@ -103,6 +103,11 @@ public sealed interface RosterAnswer extends Answer {
     @Since(8)
     record Slice(byte[] bytes) implements RosterAnswer {}
 
+    /** The certificate is in DER. */
+    @Tag(88)
+    @Since(8)
+    record Renewed(byte[] certificate) implements RosterAnswer {}
+
     /** A bridge's note as it is after the request. */
     @Tag(215)
     @Since(8)

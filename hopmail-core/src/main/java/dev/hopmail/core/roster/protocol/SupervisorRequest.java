@@ -21,7 +21,7 @@ public sealed interface SupervisorRequest extends Request {
             case GetBoot _, ReadVersion _ -> Right.STATUS;
             case FetchPiece _ -> Right.DEPLOY;
             case Restart _ -> Right.ADMINISTER;
-            case FetchSlice _, Stopping _, Redeem _, Describe _, FindHosts _, CheckLocks _ -> Right.SERVE;
+            case FetchSlice _, Renew _, Stopping _, Redeem _, Describe _, FindHosts _, CheckLocks _ -> Right.SERVE;
         };
     }
 
@@ -48,6 +48,11 @@ public sealed interface SupervisorRequest extends Request {
             return new FetchPiece(version, Math.max(0, offset) / Bundle.PIECE_BYTES);
         }
     }
+
+    /** Asks for the calling host's next certificate, for that key in X.509 form. Answered with {@link RosterAnswer.Renewed}. */
+    @Tag(88)
+    @Since(8)
+    record Renew(byte[] publicKey) implements SupervisorRequest {}
 
     /** The calling host is being shut down and wants draining, or has started again and no longer does. */
     @Tag(71)

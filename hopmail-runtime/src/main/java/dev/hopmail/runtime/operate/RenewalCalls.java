@@ -1,0 +1,29 @@
+package dev.hopmail.runtime.operate;
+
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.SupervisorCaller;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Asks any one server to sign a host's key. Each attempt picks another at random, since not all need have an issuer. */
+public record RenewalCalls(Network network, List<String> servers) implements UnaryOperator<byte[]> {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    @Override
+    public byte[] apply(byte[] publicKey) {
+        if (!network.levels().has(Feature.HOST_RENEWALS)) {
+            throw new IllegalStateException("it has not heard from a cluster whose upgrade is finalised");
+        }
+        try (NodeLoop loop = network.loop("renewal")) {
+            SupervisorCaller caller = new SupervisorCaller(loop, servers);
+            loop.start(caller);
+            return ((RosterAnswer.Renewed) Operator.await(caller.call(new SupervisorRequest.Renew(publicKey), TIMEOUT)))
+                    .certificate();
+        }
+    }
+}
