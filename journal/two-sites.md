@@ -56,7 +56,7 @@ Any server can then check a claim without the key. A site that has not failed ov
 
 A client at first told a server of the other site's failover only with its next call, which might never come. It now tells every open link at once.
 
-A restarted member forgets how much had committed, so a salvage took two forked pairs for a sound group with different tails. It now sees a fork in two disjoint pairs of voters.
+A restarted member forgets how much had committed. If the two pairs shared no term, a salvage would take them for one sound group with different tails. So it sees a fork in two disjoint pairs of voters.
 
 ## What it costs
 
@@ -66,4 +66,11 @@ A restarted member forgets how much had committed, so a salvage took two forked 
 
 ## Figures
 
-A failover takes 5.0 to 5.3 s on four real servers under load (`one-of-two-sites-is-lost`), from the start of the command's JVM until every group serves. Three of those seconds are spent listening for the other site.
+| Where | Until every group serves |
+|---|---|
+| Four real servers under load, on three shared cores, with the start of the command's JVM (`one-of-two-sites-is-lost`, eight failovers) | 5.0 to 7.4 s |
+| The simulator, with 16 servers and 15 groups (`FleetFailoverTest`) | 3.2 s |
+| The same with 200 servers and 181 groups (`-Dsites.servers=200`) | 3.2 s |
+
+Three of those seconds are spent listening for the other site. The simulated fleet has no agents and charges no processor time, so it shows only that no step waits for one group after another.
+A real fleet adds the time that its hosts and new leaders take after an outage, which has not been measured here.

@@ -6,7 +6,6 @@ import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
-import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimSites;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.SiteLoss;
@@ -37,7 +36,6 @@ class FleetFailoverTest {
         long began = world.now();
 
         operator.failOver(SiteRig.EAST, 30 * World.SECOND);
-        world.runUntil(() -> cluster.hosts().stream().allMatch(SimHost::ready), 30 * World.SECOND);
 
         long took = world.now() - began;
         System.out.println(cluster.founding().map().groups().size() + " groups took " + took / World.MILLI + " ms");

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.node.Identity;
@@ -15,6 +17,7 @@ import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.SiteLoss;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +48,10 @@ class SplitSitesTest {
         east.add(sites.atEast.machine());
         Runnable mend = rig.network.partition(east, west, true);
         sites.failOverTo(EAST);
+        // West's first elections fail, so the two sites share no term in which a fork would show.
+        long until = rig.world.now() + 6 * World.SECOND;
+        rig.network.tap((_, to, frame, _) ->
+                !(frame instanceof LogFrame.Vote && to.region().equals(WEST) && rig.world.now() < until));
         sites.failOverTo(WEST);
         rig.runSeconds(3);
         int before = rig.breakerActions.size();
@@ -64,13 +71,16 @@ class SplitSitesTest {
 
     @Test
     void whenTheLineIsMendedBothStopUntilASalvageKeepsOneSide() {
+        for (ClusterMap.Group group : rig.cluster.founding().map().groups()) {
+            rig.onDisksOf(group.id(), disk -> disk.snapshotEvery(64 << 20));
+        }
         Runnable mend = split();
         rig.create("east", "host-1");
         rig.send("east", "only here");
         mend.run();
         assertEverythingStops();
 
-        // They now forget how much had committed.
+        // They now forget how much had committed, since their snapshots say nothing of the failovers.
         rig.cluster.servers().forEach(sites::reboot);
         assertEverythingStops();
         assertThatThrownBy(() -> rig.await(rig.client.status())).hasMessageContaining("both sites have failed over");
