@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.ApprovalRequest;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,5 +173,45 @@ class ApprovalsTest extends GrantedGrid {
         assertThat(grid.operated).isEmpty();
         approve(bob, waiting().getFirst());
         assertThat(grid.operated).containsExactly("close@host-1");
+    }
+
+    @Test
+    void amidKillsAndMovesOnlyApprovedCommandsAreTried() {
+        SplittableRandom random = new SplittableRandom(7);
+        List<String> hosts = grid.cluster.shape().hosts();
+        Set<String> approved = new HashSet<>();
+        for (int round = 0; round < 24; round++) {
+            String host = hosts.get(random.nextInt(hosts.size()));
+            int message = grid.script(turn -> {
+                if (!turn.host().equals(host)) {
+                    turn.hop(host);
+                }
+                turn.effect(close(host).within(Duration.ofSeconds(12)));
+            });
+            var _ = ana.sender("user:ana/" + round).send(CREW, message);
+            grid.runSeconds(random.nextDouble(2));
+            for (ApprovalRequest request : waiting()) {
+                boolean second = random.nextBoolean();
+                if (second) {
+                    approved.add(request.effect());
+                }
+                var _ = (second ? bob : ana).approve(CREW, request.effect());
+            }
+            grid.runSeconds(random.nextDouble(0.02));
+            List<SimServer> servers = grid.cluster.servers();
+            SimMachine victim = random.nextBoolean()
+                    ? servers.get(random.nextInt(servers.size())).machine()
+                    : grid.cluster.host(host).machine();
+            victim.kill();
+            grid.runSeconds(random.nextDouble(3));
+            grid.cluster.restart(victim);
+            grid.runSeconds(random.nextDouble(4, 12));
+            grid.inspect().effects().stream()
+                    .filter(AgentInfo.PendingEffect::unknown)
+                    .forEach(effect -> grid.await(grid.client.resolve(CREW, effect.id(), true)));
+        }
+
+        assertThat(grid.attempts).isNotEmpty().map(Connector.Command::id).isSubsetOf(approved);
+        assertThat(grid.statuses()).contains(Outcome.Status.CONFIRMED, Outcome.Status.EXPIRED);
     }
 }
