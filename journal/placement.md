@@ -27,7 +27,7 @@ Each leader compared itself with its followers and left, and 153 of 177 such han
 | First | 8.7 ms | 4 | 3 | 12 | 3 | 0 |
 | Second | 6.1 ms | 24 | 17 | 75 | 9 | 0 |
 
-Most of the members moved to give a depot a leader in its own region again, or an heir with room. Those moves wait for a minute or two of calm.
+That was before the rules [below](#slow-processors-and-fewer-copies). Most of the members moved to give a depot a leader in its own region again, or an heir with room. Those moves wait for a minute or two of calm.
 
 ## Results
 
@@ -35,11 +35,11 @@ Most of the members moved to give a depot a leader in its own region again, or a
 |---|---|---|---|
 | 21 servers, two stopped a third of the time | 20.1 | 92.5 | 22.1 |
 | 21 servers, two stopped 70% of the time | 20.1 | 88.7 | 22.7 |
-| 200 servers, twenty stopped a third of the time | 20.2 | 100.0 | 22.3 |
-| 200 servers, twenty stopped 70% of the time | 20.2 | 98.2 | 22.2 |
+| 200 servers, twenty stopped a third of the time | 20.3 | 89.0 | 21.7 |
+| 200 servers, twenty stopped 70% of the time | 20.3 | 116.4 | 21.8 |
 
-On 21 uneven servers under steady load, nothing moved from the 200th second to the 300th. Over a whole hour the map **changed five times**, so that goal is not met.
-In a second, shorter run, a starved server had a few good seconds and was made heir to two depots. A server must now be quick over a minute too. The hour has not been run since.
+On 21 uneven servers under steady load, the planner makes seven moves in the first two minutes, and **none in the rest of the hour.** Earlier rules made five, and then two.
+Those two came when leads that were never going back ceased to count as lent, after 12 minutes. A server that has been less than sound for two minutes is now not expected back.
 
 On real processes, `lead-is-given-to-member-that-cannot-win` passed five runs of five on four crowded cores, with no election in any.
 
@@ -72,13 +72,55 @@ Each was seen in a test, which is now in `SettlingTest` or `WeakNewcomerTest`.
 | A server that replaced a slow one never led | The lead was still owed to the old server | Any edit passes that claim to the newcomer |
 | A server that was slow only while it led had its depot change leader 13 times in 400 s | It led the roster too, and each new leader of the roster forgot the relapses | Reliefs are in the roster's log |
 | A weak server kept every member, beside a free spare | One unsafe move marked all of its round as refused | After a refusal, each copy is tried by itself |
-| With regions 60 ms apart, a relief raised the median latency from 157 to 222 ms | The planner knew nothing of the way to a depot's hosts | In a small cluster, the gain must be over half that round trip |
+| With regions 60 ms apart, a relief raised the median latency from 157 to 222 ms | The planner knew nothing of the way to a depot's hosts | The gain must be over half that round trip |
 
-A large cluster still leads such a depot from afar, for about a minute.
+## Slow processors, and fewer copies
+
+Two runs of [the grid](grid-0.7.0.md) showed what the planner could not see. In the first, one server needed twice the processor time for its work. In the second, half of the late messages were at 13 leaders
+whose machines had over a core of four withheld, and a sixth at 4 servers that led two depots. The planner copied about 100 members in that run, for slowness that often passed in seconds.
+
+| Question | Chosen | Passed over |
+|---|---|---|
+| How fast is a server that leads nothing? | The time to compress 8 KiB in native code: about 0.2 ms, from a process's first second on. And Linux's steal time | A loop in Java, which would time the compiler. A follower's time for each entry, which is longer on an idle server, whose code runs cold |
+| What if the probe misses it? | A leader that is 75% busy is also judged by its time for a turn, against the median depot's. That is tried once in 12 minutes for a depot, since its turns may be dear in themselves | Shedding hosts first, which left the depot on the slow server |
+| Slow against whom? | The probe that three servers in four match | The median. With two kinds of machine, it would use up every free server |
+| When is a member copied? | For four times the median delay, for two minutes of slowness, or for a slow processor | After 6 s of slowness, as before |
+| When does a lead go back? | After 10 minutes, unless its new server is far or unfit. Heirs stay as they are meanwhile | After 100 s. In the grid, a handover under load was followed by seconds of overload |
+| May a leader leave for a server that has a depot? | Only if its work waits 40 ms, or its line and disk take 300 ms. The planner moves such a depot on at once | Always, which caused most of the doubling |
+
+These rules are for large clusters. Each story ran in the simulator (`UnevenProcessorsTest`), on the planner before and after.
+
+| Story | Before | After |
+|---|---|---|
+| A leader's processor turns slow, and its probe does not | The depot stays there | The depot moves, and keeps its hosts |
+| In a cold cluster, one processor has half the speed | Nothing moves | Only that depot moves |
+| A server restarts, and is cold | It leads again | The heir keeps the depot |
+| Each server stalls a tenth of the time, in spells of 10 to 30 s, for 3 minutes | 19 copies and 21 changes of leader, on 21 servers | No copy and 10 changes, on 18 |
+
+The last story's p99.9 was 93 ms both times. A spell has done its harm in the 6 s that it takes to find.
+Steal time and doubled servers are tried only on made-up surveys (`PlacementPlannerTest`), apart from one story of a long line.
+
+| Also found | The rule now |
+|---|---|
+| In a small region, a weak server's depot went to a neighbour. That seemed weak in turn, and passed both depots on (`WeakNewcomerTest`) | A region gives up a fifth of its servers that way, or one |
+| When an overload filled all of a small cluster's lines, leaders went round in six seeds of ten (`OverloadTest`) | Nobody is slow while most depots are behind and most lines have queues. No seed of ten fails |
+
+### Why `half-speed-server` may fail
+
+In the simulator, with five servers of which one is frozen 70% or 92% of the time, no leader moves after the allowance. But a group of three with a frozen member has no spare vote, so every slow sync of its other follower reaches the mail.
+
+| p99 and p99.9, in ms | Steady | Frozen 70% | Frozen 92% |
+|---|---|---|---|
+| Even disks | 12, 13 | 13, 14 | 13, 14 |
+| One sync in 1,000 takes 80 ms | 12, 36 | 44, 67 | 49, 67 |
+
+That is about the script's bound of twice, and fits its failures on shared disks. It has not been confirmed on real processes. Only moving the slow server's members would end it.
 
 ## Limits
 
-- The planner made placement larger, not smaller: about 3,000 lines against 2,300. Headroom, heirs and ranks are new, and leaders kept their own rule for gross stalls.
+- The planner made placement larger, not smaller: about 3,500 lines against 2,300. Headroom, heirs, ranks and processors are new, and leaders kept their own rule for gross stalls.
+- The probe uses the JDK's zlib, so servers with different builds of it may seem to differ. An idle machine that lowers its clock may seem slow too.
+- A small cluster does not compare processors.
+- The planner does not know which follower has caught up. On a thin line it once chose one that had not, and the leader stayed for at least 5 s more. Having leaders prefer a follower that has caught up did not help. In 16 other seeds it left within 8 s of the load's start.
 - In a large cluster a home stays on a server that is far from the others, unless that costs it 80 ms.
 - In a cluster of two regions there are too few free servers for each depot of a lost region. Such a loss stalls half the groups anyway.
-- A server that stays behind loses every member, and its depot may go to a neighbour that leads one already. Before, a region kept four fifths of its leaders, so that such a neighbour could not seem weak in turn. No test tries that chain now.

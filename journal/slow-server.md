@@ -137,6 +137,6 @@ A host's death could cost an election too. One report of a follower, from just b
 ## Limits
 
 - A thin line is excused while only its own server has load, since nobody shows that they can carry more.
-- A server whose cores are slower, but never withheld, is not noticed.
+- A server whose cores are slower, but never withheld, is noticed [only in a large cluster](placement.md#slow-processors-and-fewer-copies).
 - When every line begins to lose one packet in a hundred, one server may seem the worse at first. That cost an election in two of six simulated runs. Waiting for twice the evidence would take 6 s on a line that loses 5%.
 - On a line that is only a fifth too thin, windows keep the queue near 20 ms, and leaving took from 3 to 40 s.
