@@ -4,6 +4,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.iec104.Iec104;
 import dev.hopmail.connectors.iec104.Station;
 import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Makes a host's connectors from its configuration. */
 public final class Connectors {
@@ -29,12 +31,19 @@ public final class Connectors {
     /** The same for that host, which does not get the connectors that name another. */
     public static Map<String, Connector> open(Map<String, String> settings, @Nullable String host) {
         Map<String, Connector> connectors = new TreeMap<>();
+        List<String> others = new ArrayList<>();
         byName(settings).forEach((name, values) -> {
             Connector connector = open(new Settings(name, values), host);
             if (host == null || !(connector instanceof Iec104) || host.equals(values.get("host"))) {
                 connectors.put(name, connector);
+            } else {
+                others.add(name + " (" + values.get("host") + ")");
             }
         });
+        if (!others.isEmpty()) {
+            LoggerFactory.getLogger(Connectors.class)
+                    .info("{} connectors are for other hosts, such as {}", others.size(), others.getFirst());
+        }
         return connectors;
     }
 
@@ -104,6 +113,8 @@ public final class Connectors {
 
         @Override
         public void start(Inlet inlet) {
+            // The host set its connector's thread by this wrapper's class.
+            Thread.currentThread().setContextClassLoader(connector.getClass().getClassLoader());
             connector.start(inlet);
         }
 
