@@ -11,12 +11,14 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads an answer as leniently as small servers need. That is safe, since no other answer shares its connection.
+ * Reads an answer as leniently as small servers need. That is safe, since it reads only one, and a connection is used again
+ * only if nothing followed that.
  *
  * <p>Netty has no setting for blanks after a chunk's size, so they are turned into zeros before it.
  */
@@ -27,6 +29,8 @@ final class AnswerDecoder extends HttpResponseDecoder {
     private boolean chunked;
     /** Of the chunk whose size was last seen. */
     private long bytesLeft;
+
+    private boolean atEnd;
 
     AnswerDecoder() {
         super(new HttpDecoderConfig()
@@ -50,6 +54,12 @@ final class AnswerDecoder extends HttpResponseDecoder {
                 bytesLeft -= content.content().readableBytes();
             }
         }
+        atEnd = out.size() > before && out.getLast() instanceof LastHttpContent && !bytes.isReadable();
+    }
+
+    /** Whether the last byte that has come was the last of an answer. */
+    boolean atEnd() {
+        return atEnd;
     }
 
     /** A 205 has no content either, so a server that gives it no length need not be waited for to close. */

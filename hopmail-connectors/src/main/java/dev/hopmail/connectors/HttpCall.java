@@ -29,9 +29,11 @@ final class HttpCall {
     private final Duration timeout;
     private final BooleanSupplier late;
     private final WebhookAnswer answer;
+    private final KeptConnections kept;
     private final long dueNanos;
 
-    HttpCall(Endpoint url, Duration timeout, BooleanSupplier late, WebhookAnswer answer) {
+    HttpCall(Endpoint url, Duration timeout, BooleanSupplier late, WebhookAnswer answer, KeptConnections kept) {
+        this.kept = kept;
         this.url = url;
         this.timeout = timeout;
         this.late = late;
@@ -84,8 +86,8 @@ final class HttpCall {
         long leftNanos = dueNanos - System.nanoTime();
         int untried = route.addresses().size() - index;
         // The time is shared out, or an address that never answers would leave none for the next.
-        return new HttpPost(url, timeout, late, answer)
-                .send(route.addresses().get(index), route.tls(), route.request(), leftNanos / untried, leftNanos)
+        return new HttpPost(url, timeout, late, answer, kept, route.addresses().get(index))
+                .send(route.tls(), route.request(), leftNanos / untried, leftNanos)
                 .exceptionallyCompose(failure -> untried > 1
                                 && failure.getCause() instanceof AttemptException attempt
                                 && attempt.reach() == AttemptException.Reach.NOT_SENT

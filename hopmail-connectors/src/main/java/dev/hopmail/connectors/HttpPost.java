@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -35,10 +36,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP/1.1 request, sent at most once on a connection of its own, so that any answer is its own.
+ * One HTTP/1.1 request, sent at most once on a connection that carries no other, so that any answer is its own.
  *
- * <p>It ends only once that connection is closed. Unless the endpoint said that it is done, the connection is aborted:
- * after an ordinary close, even of a killed process, the kernel would go on resending the request for a minute.
+ * <p>It ends only once that connection is closed or {@linkplain KeptConnections kept}. Unless the endpoint said that it
+ * is done, the connection is aborted: after an ordinary close, even of a killed process, the kernel would go on resending the request for a minute.
  */
 final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     static final EventLoop LOOP = new MultiThreadIoEventLoopGroup(
@@ -49,14 +50,29 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     private final Duration timeout;
     private final BooleanSupplier late;
     private final WebhookAnswer answer;
+    private final KeptConnections kept;
+    private final InetSocketAddress address;
+    private final AnswerDecoder decoder = new AnswerDecoder();
     private final CompletableFuture<WebhookAnswer> result = new CompletableFuture<>();
     // Only the loop touches these.
     private @Nullable Channel channel;
+    private @Nullable ChannelFuture written;
+    private long sentNanos;
+    private boolean reused;
+    private boolean staysOpen;
     private boolean sent;
     private boolean ended;
     private boolean closeNotified;
 
-    HttpPost(Endpoint url, Duration timeout, BooleanSupplier late, WebhookAnswer answer) {
+    HttpPost(
+            Endpoint url,
+            Duration timeout,
+            BooleanSupplier late,
+            WebhookAnswer answer,
+            KeptConnections kept,
+            InetSocketAddress address) {
+        this.kept = kept;
+        this.address = address;
         this.url = url;
         this.timeout = timeout;
         this.late = late;
@@ -69,11 +85,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
      * @param connectNanos within which the request must have been written, out of {@code leftNanos} for the answer
      */
     CompletableFuture<WebhookAnswer> send(
-            InetSocketAddress address,
-            @Nullable ClientTls security,
-            FullHttpRequest request,
-            long connectNanos,
-            long leftNanos) {
+            @Nullable ClientTls security, FullHttpRequest request, long connectNanos, long leftNanos) {
         String within = " within " + timeout.toMillis() + " ms";
         Future<?> whole = LOOP.schedule(() -> fail(within), leftNanos, TimeUnit.NANOSECONDS);
         Future<?> unsent = LOOP.schedule(
@@ -85,14 +97,30 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
                 connectNanos,
                 TimeUnit.NANOSECONDS);
         try {
-            connect(address, security, request);
+            Channel idle = kept.take(url, address);
+            if (idle == null) {
+                connect(security, request);
+            } else {
+                reuse(idle, security, request);
+            }
         } catch (RuntimeException e) {
             fail(": " + e);
         }
         return result.whenComplete((_, _) -> List.of(whole, unsent).forEach(timer -> timer.cancel(false)));
     }
 
-    private void connect(InetSocketAddress address, @Nullable ClientTls security, FullHttpRequest request) {
+    private void reuse(Channel idle, @Nullable ClientTls security, FullHttpRequest request) {
+        channel = idle;
+        reused = true;
+        idle.pipeline().addLast(decoder, this);
+        if (security == null) {
+            write(request);
+        } else {
+            writeIfTrusted(security, idle.pipeline().get(SslHandler.class), request);
+        }
+    }
+
+    private void connect(@Nullable ClientTls security, FullHttpRequest request) {
         SslHandler tls = security == null ? null : security.handler(address.getPort());
         ChannelFuture connecting = new Bootstrap()
                 .group(LOOP)
@@ -106,7 +134,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
                         if (tls != null) {
                             opened.pipeline().addLast(tls);
                         }
-                        opened.pipeline().addLast(new HttpRequestEncoder(), new AnswerDecoder(), HttpPost.this);
+                        opened.pipeline().addLast(new HttpRequestEncoder(), decoder, HttpPost.this);
                     }
                 })
                 .connect(address);
@@ -142,7 +170,8 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             end(AttemptException.notSent("not sent: no connection to " + url.authority() + " in time"));
         } else if (!ended) {
             sent = true;
-            var _ = Objects.requireNonNull(channel).writeAndFlush(request);
+            sentNanos = System.nanoTime();
+            written = Objects.requireNonNull(channel).writeAndFlush(request);
         }
     }
 
@@ -156,6 +185,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (part instanceof HttpResponse response) {
             answer.begin(response);
+            staysOpen = HttpUtil.isKeepAlive(response);
         }
         if (part instanceof HttpContent content) {
             answer.add(content.content(), why -> fail(": " + why));
@@ -184,7 +214,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!answer.begun() && refusesCertificate(cause.getCause())) {
+        if (!reused && !answer.begun() && refusesCertificate(cause.getCause())) {
             sent = false;
         }
         fail(": " + cause);
@@ -198,10 +228,18 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void fail(String how) {
+        if (reused && sent && !ended) {
+            kept.distrust();
+        }
         end(
                 sent
                         ? AttemptException.uncertain("no answer from " + url.authority() + how)
                         : AttemptException.notSent("not sent: cannot connect to " + url.authority() + how));
+    }
+
+    /** Whether both ends are between requests, and the endpoint has not said that it will close. */
+    private boolean isClean() {
+        return staysOpen && !closeNotified && decoder.atEnd() && written != null && written.isSuccess();
     }
 
     private void end(@Nullable AttemptException failure) {
@@ -212,6 +250,8 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         answer.end(failure == null);
         Runnable tell = failure == null ? () -> result.complete(answer) : () -> result.completeExceptionally(failure);
         if (channel == null || !channel.isOpen()) {
+            tell.run();
+        } else if (failure == null && answer.done() && isClean() && kept.keep(url, address, channel, sentNanos)) {
             tell.run();
         } else if (failure == null && answer.done()) {
             channel.config().setOption(ChannelOption.SO_LINGER, -1);

@@ -31,6 +31,7 @@ final class Webhook implements Connector {
     private final boolean storesIds;
     private final Duration timeout;
     private final Optional<Path> tokenFile;
+    private final KeptConnections kept;
 
     Webhook(Endpoint url, Settings settings) {
         this.url = url;
@@ -44,6 +45,7 @@ final class Webhook implements Connector {
                 .collect(Collectors.toUnmodifiableSet());
         storesIds = settings.flag("stores_ids");
         timeout = settings.timeout();
+        kept = new KeptConnections(Duration.ofMillis(settings.number("keep_alive_ms", 0, 60_000, 0)));
         tokenFile = settings.text("token_file").map(Path::of);
         boolean exposed =
                 url.exposesText() || readUrl.filter(Endpoint::exposesText).isPresent();
@@ -117,7 +119,7 @@ final class Webhook implements Connector {
     }
 
     private CompletableFuture<WebhookAnswer> post(Endpoint to, Command command, byte[] json, WebhookAnswer answer) {
-        return new HttpCall(to, timeout, () -> command.late(), answer).send(() -> headers(command), json);
+        return new HttpCall(to, timeout, () -> command.late(), answer, kept).send(() -> headers(command), json);
     }
 
     private HttpHeaders headers(Command command) {

@@ -79,7 +79,7 @@ public class ConnectorsTest {
             a.url=modbus://rtu:five                                | bad address or port
             a.url=http://me:secret@gate_way                        | must not hold a password
             a.url=gateway/breakers                                 | needs a scheme and an address
-            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: allow_cleartext, class, devices, read_url, shared, stores_ids
+            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: allow_cleartext, class, devices, keep_alive_ms, read_url, shared, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false
             a.url=http://127.0.0.1 a.timeout_ms=5s                 | timeout_ms must be a whole number
             a.url=modbus://127.0.0.1                               | at least one device
