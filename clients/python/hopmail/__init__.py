@@ -1,7 +1,7 @@
 """A client for Hopmail. Start with `Client`."""
 
 from .client import Broadcast, Client
-from .errors import DeadLetters, FeedBreak, HopmailError, Unsettled
+from .errors import DeadLetters, FeedBreak, HopmailError, PartlySent, Unsettled
 from .feeds import FeedPage, FeedRecord
 from .filters import Filter
 from .holds import Hold
@@ -22,6 +22,7 @@ __all__ = [
     "HopmailError",
     "Json",
     "Message",
+    "PartlySent",
     "Receipt",
     "Record",
     "Sender",

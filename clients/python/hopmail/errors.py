@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 from .messages import Json
 
 if TYPE_CHECKING:
+    from .sender import Receipt
     from .source import Record
 
 
@@ -30,6 +31,27 @@ class HopmailError(Exception):
 
 class Unsettled(HopmailError):
     """Mail has not been acknowledged, and may yet be saved. Do not send it again: call `flush` until that returns."""
+
+
+class PartlySent(HopmailError):
+    """`send_many` failed for some agents.
+
+    `receipts` has an entry for each message, which is None unless it is known saved. `failures` has, for each of those
+    agents, the error that `send_all` would have raised. If one is `Unsettled`, call `flush` and do not send it again.
+    """
+
+    receipts: list["Receipt | None"]
+    failures: dict[str, HopmailError]
+
+    @classmethod
+    def of(cls, receipts: list["Receipt | None"], failures: dict[str, HopmailError]) -> "PartlySent":
+        agent, first = next(iter(failures.items()))
+        others = f", and so did mail to {len(failures) - 1} more" if len(failures) > 1 else ""
+        error = cls("partly-sent", f"mail to {agent} failed ({first}){others}",
+                    in_doubt=any(failure.in_doubt for failure in failures.values()))
+        error.receipts, error.failures = receipts, failures
+        error.saved = receipts.index(None) if None in receipts else len(receipts)
+        return error
 
 
 class DeadLetters(HopmailError):

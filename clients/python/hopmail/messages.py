@@ -24,7 +24,7 @@ class Message:
 
 
 def encode(data: object) -> bytes:
-    text = json.dumps(data, ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_marked)
+    text = _ENCODER.encode(data)
     return text.replace(f'"{_NUMBER}', "").replace(f'{_NUMBER}"', "").encode()
 
 
@@ -34,6 +34,9 @@ def _marked(value: object) -> str:
     if not value.is_finite():
         raise ValueError(f"{value} has no form in JSON")
     return f"{_NUMBER}{value}{_NUMBER}"
+
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_marked)
 
 
 def decode(text: bytes) -> Json:
@@ -75,6 +78,6 @@ def first_batch(encoded: Iterable[bytes], most: int) -> list[bytes]:
     return batch
 
 
-def batch_body(fields: Json, batch: list[bytes]) -> bytes:
+def batch_body(fields: Json, batch: list[bytes], name: str = "messages") -> bytes:
     """Messages are encoded once, so that a repeat is the same even if the caller has changed its objects."""
-    return encode(fields)[:-1] + b',"messages":[' + b",".join(batch) + b"]}"
+    return encode(fields | {name: []})[:-2] + b",".join(batch) + b"]}"

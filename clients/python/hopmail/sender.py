@@ -1,17 +1,21 @@
 """Mail that the client numbers itself."""
 
+import contextlib
 import dataclasses
 import re
 import threading
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
 
-from .errors import HopmailError, Unsettled
-from .messages import Json, Message, batch_body, encode, fields_of, first_batch, value_in
+from .errors import HopmailError, PartlySent, Unsettled
+from .lane import Lane
+from .many import Closing, Opening, Posting
+from .messages import Message, encode, fields_of, value_in
 from .process import ProcessBound
-from .transport import Transport, may_pass
+from .transport import Transport
 
-LANE_WINDOW = 256
+# So few lanes are flushed or closed one at a time.
+FEW_LANES = 4
 # A server ignores any other, as the standard asks.
 TRACEPARENT = re.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}")
 
@@ -24,105 +28,19 @@ class Receipt:
     number: int
 
 
-@dataclasses.dataclass
-class _Mail:
-    """One call's messages. An interrupt may come between any two steps, so each step changes one field."""
-
-    first: int
-    messages: list[bytes] = dataclasses.field(default_factory=list)
-    headers: dict[str, str] = dataclasses.field(default_factory=dict)
-    saved: int = 0
-    # The messages up to here have been sent, and not refused for sure.
-    risked: int = 0
-
-    @property
-    def next(self) -> int:
-        return self.first + self.saved
-
-    @property
-    def waiting(self) -> bool:
-        return self.saved < len(self.messages)
-
-    @property
-    def in_doubt(self) -> bool:
-        return self.saved < self.risked
+@contextlib.contextmanager
+def _locked(lanes: Iterable[Lane]) -> Iterator[None]:
+    """In one order, so that no two threads wait for each other."""
+    with contextlib.ExitStack() as stack:
+        for lane in sorted(lanes, key=lambda lane: lane.agent):
+            stack.enter_context(lane.lock)
+        yield
 
 
-class _Lane:
-    """One sender's mail to one agent. Its users hold its lock."""
-
-    def __init__(self, transport: Transport, sender: str | None, agent: str) -> None:
-        self.lock = threading.Lock()
-        self.agent = agent
-        self.path = ""
-        self.mail = _Mail(0)
-        # What ended mail that had outlived its call. It is kept, since nothing says which flush is that caller's.
-        self.failure: HopmailError | None = None
-        self.failure_told = False
-        self._transport = transport
-        self._opening = encode({"agent": agent, "sender": sender})
-        self._opening_headers = {"Idempotency-Key": uuid.uuid4().hex}
-
-    def open(self) -> None:
-        """Takes the lane over only once, so that a sender which has been fenced cannot fence its successor."""
-        if self.failure or (self.mail.in_doubt and not self.mail.waiting):
-            raise HopmailError("fenced", "earlier mail was left in doubt; make a new sender, and read its last_number")
-        while not self.path:
-            try:
-                lane = self._transport.call("POST", "/v1/lanes", self._opening, self._opening_headers)
-            except HopmailError as refusal:
-                if "etag" not in refusal.problem:
-                    refusal.in_doubt = False
-                    raise
-                self._opening_headers["If-Match"] = refusal.problem["etag"]
-            else:
-                self.mail = _Mail(lane["next"])
-                self.path = f"/v1/lanes/{lane['id']}"
-
-    def send(self, messages: list[bytes], headers: dict[str, str]) -> range:
-        self.open()
-        if self.mail.waiting:
-            raise HopmailError("unsettled", f"earlier mail to {self.agent} may yet be saved; call flush() first")
-        mail = self.mail = _Mail(self.mail.next, messages, headers)
-        try:
-            self._post(mail)
-        except HopmailError as error:
-            if not isinstance(error, Unsettled):
-                mail.messages = []
-            raise
-        return range(mail.first, mail.next)
-
-    def settle(self) -> None:
-        try:
-            if not self.failure:
-                self._post(self.mail)
-        except Unsettled:
-            raise
-        except HopmailError as error:
-            self.failure = error
-
-    def _post(self, mail: _Mail) -> None:
-        def repeats(problem: Json) -> bool:
-            # A batch may be saved in part, and its repeat then refused as a whole.
-            mail.saved = max(mail.saved, problem.get("number", 0) - mail.first)
-            return may_pass(problem)
-
-        while mail.waiting:
-            batch = first_batch(mail.messages[mail.saved:mail.saved + LANE_WINDOW], LANE_WINDOW)
-            body = batch_body({"first": mail.next}, batch)
-            earlier, mail.risked = mail.risked, mail.saved + len(batch)
-            try:
-                self._transport.call("POST", f"{self.path}/messages", body, mail.headers, repeats=repeats)
-            except HopmailError as error:
-                if not error.in_doubt:
-                    mail.risked = earlier
-                error.in_doubt = mail.in_doubt
-                if error.code == "timeout":
-                    error = Unsettled(error.code, error.detail, in_doubt=True)
-                error.saved = mail.saved
-                raise error from None
-            mail.saved = mail.risked
-        mail.messages = []
+def _headers(traceparent: str | None) -> dict[str, str]:
+    if traceparent and not TRACEPARENT.fullmatch(traceparent):
+        raise ValueError(f"{traceparent!r} is no traceparent")
+    return {"traceparent": traceparent} if traceparent else {}
 
 
 class Sender(ProcessBound):
@@ -135,17 +53,18 @@ class Sender(ProcessBound):
         super().__init__()
         self._transport = transport
         self._name = name
-        self._lanes: dict[str, _Lane] = {}
+        self._opening_key = uuid.uuid4().hex
+        self._lanes: dict[str, Lane] = {}
         self._lock = threading.Lock()
 
-    def _lane(self, agent: str) -> _Lane:
+    def _lane(self, agent: str) -> Lane:
         self._require_own_process()
         with self._lock:
             if agent not in self._lanes:
-                self._lanes[agent] = _Lane(self._transport, self._name, agent)
+                self._lanes[agent] = Lane(self._transport, self._name, agent, self._opening_key)
             return self._lanes[agent]
 
-    def _all_lanes(self) -> list[_Lane]:
+    def _all_lanes(self) -> list[Lane]:
         self._require_own_process()
         with self._lock:
             return list(self._lanes.values())
@@ -157,12 +76,48 @@ class Sender(ProcessBound):
     def send_all(self, agent: str, messages: Iterable[object], *, traceparent: str | None = None) -> list[Receipt]:
         """Sends them in order and in batches, which is much faster. It is not atomic: see `HopmailError.saved`."""
         encoded = [encode(fields_of(message)) for message in messages]
-        if traceparent and not TRACEPARENT.fullmatch(traceparent):
-            raise ValueError(f"{traceparent!r} is no traceparent")
+        headers = _headers(traceparent)
         lane = self._lane(agent)
         with lane.lock:
-            numbers = lane.send(encoded, {"traceparent": traceparent} if traceparent else {})
+            numbers = lane.send(encoded, headers)
         return [Receipt(agent, number) for number in numbers]
+
+    def send_many(self, mail: Iterable[tuple[str, object]] | Mapping[str, object], *,
+                  traceparent: str | None = None) -> list[Receipt]:
+        """Sends each (agent, message) pair, and gives a receipt for each. It is a `send_all` to every agent at once.
+
+        Each agent's messages keep their order. If some agents' fail, it sends the others' and raises `PartlySent`.
+        """
+        headers = _headers(traceparent)
+        messages: dict[Lane, list[bytes]] = {}
+        places: list[tuple[Lane, int]] = []
+        for agent, message in mail.items() if isinstance(mail, Mapping) else mail:
+            if not isinstance(agent, str):
+                raise TypeError(f"each pair must be (agent, message), and an agent's name is no {type(agent).__name__}")
+            encoded = messages.setdefault(lane := self._lane(agent), [])
+            places.append((lane, len(encoded)))
+            encoded.append(encode(fields_of(message)))
+        with _locked(messages):
+            failures = self._send_each(messages, headers)
+            receipts = [None if lane in failures and place >= failures[lane].saved
+                        else Receipt(lane.agent, lane.mail.first + place) for lane, place in places]
+        if failures:
+            raise PartlySent.of(receipts, {lane.agent: error for lane, error in failures.items()})
+        return [receipt for receipt in receipts if receipt]
+
+    def _send_each(self, messages: dict[Lane, list[bytes]], headers: dict[str, str]) -> dict[Lane, HopmailError]:
+        failures = Opening(self._transport, self._name, self._opening_key).run(lane for lane in messages if not lane.id)
+        for lane, encoded in messages.items():
+            try:
+                if lane not in failures:
+                    lane.accept(encoded, headers)
+            except HopmailError as refusal:
+                failures[lane] = refusal
+        accepted = [lane for lane in messages if lane not in failures]
+        failures |= Posting(self._transport, headers).run(accepted)
+        for lane in accepted:
+            lane.end_call(failures.get(lane))
+        return failures
 
     def ask(self, agent: str, message: object, *, traceparent: str | None = None) -> Message | None:
         """Sends a message, and gives the reply of the turn that handles it, if that gives one."""
@@ -196,8 +151,25 @@ class Sender(ProcessBound):
         """
         self._settle(self._all_lanes() if agent is None else [self._lane(agent)])
 
-    @staticmethod
-    def _settle(lanes: list[_Lane]) -> None:
+    def _settle_together(self, lanes: list[Lane]) -> None:
+        with _locked(lanes):
+            by_headers: dict[tuple[tuple[str, str], ...], list[Lane]] = {}
+            for lane in lanes:
+                if lane.mail.waiting and not lane.failure:
+                    by_headers.setdefault(tuple(lane.mail.headers.items()), []).append(lane)
+            for headers, alike in by_headers.items():
+                unsettled = None
+                for lane, error in Posting(self._transport, dict(headers)).run(alike).items():
+                    if isinstance(error, Unsettled):
+                        unsettled = error
+                    else:
+                        lane.failure = error
+                if unsettled:
+                    raise unsettled
+
+    def _settle(self, lanes: list[Lane]) -> None:
+        if len(waiting := [lane for lane in lanes if lane.mail.waiting]) > FEW_LANES:
+            self._settle_together(waiting)
         for lane in lanes:
             with lane.lock:
                 lane.settle()
@@ -212,13 +184,12 @@ class Sender(ProcessBound):
     def close(self) -> None:
         """Flushes and closes its lanes. Their next openings go on from their last numbers."""
         self._settle([lane for lane in self._all_lanes() if not lane.failure_told])
-        for lane in self._all_lanes():
-            try:
-                if lane.path:
-                    self._transport.call("DELETE", lane.path)
-            except HopmailError as refusal:
-                if refusal.code not in ("fenced", "retired"):
-                    raise
+        lanes = [lane for lane in self._all_lanes() if lane.id]
+        if len(lanes) <= FEW_LANES:
+            for lane in lanes:
+                lane.close()
+        elif failures := Closing(self._transport).run(lanes):
+            raise next(iter(failures.values()))
 
     def __enter__(self) -> "Sender":
         return self

@@ -41,6 +41,10 @@ def may_pass(problem: Json) -> bool:
     return bool(problem.get("retry", problem["status"] >= 500 or problem["status"] in (408, 429)))
 
 
+def leaves_doubt(problem: Json) -> bool:
+    return bool(problem["status"] >= 500 or problem.get("outcome") == "unknown")
+
+
 class Transport:
     """Safe for any thread. Every request that it is given must be safe to repeat."""
 
@@ -50,7 +54,7 @@ class Transport:
         if not timeout > 0:
             raise ValueError(f"timeout must be a number of seconds above 0, not {timeout!r}")
         self._servers = [self._parse(server) for server in servers]
-        self._timeout = timeout
+        self.timeout = timeout
         for name in CREDENTIALS:
             if not (credentials / name).is_file():
                 raise FileNotFoundError(f"{credentials} has no {name}; make a folder with: hopmail credentials issue")
@@ -108,7 +112,12 @@ class Transport:
     def call(self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None,
              wait: float = 0, repeats: Callable[[Json], bool] = may_pass) -> Json:
         """Repeats a request until it succeeds or is refused for good. `wait` is how long the server may hold it."""
-        deadline = time.monotonic() + self._timeout + wait
+        return self.exchange(method, path, body, headers, wait, repeats)[0]
+
+    def exchange(self, method: str, path: str, body: bytes | None, headers: Mapping[str, str] | None,
+                 wait: float = 0, repeats: Callable[[Json], bool] = may_pass) -> tuple[Json, bool]:
+        """As `call`, and also says whether an earlier attempt may have taken effect."""
+        deadline = time.monotonic() + self.timeout + wait
         pause = FIRST_PAUSE_SECONDS
         in_doubt = False
         causes: dict[int, str] = {}
@@ -143,14 +152,14 @@ class Transport:
                 # A server that is cut off from the others still answers.
                 (pool.leave if status >= 500 else pool.give_back)(server, connection)
                 if status < 300:
-                    return answer
-                in_doubt |= method != "GET" and (status >= 500 or answer.get("outcome") == "unknown")
+                    return answer, in_doubt
+                in_doubt |= method != "GET" and leaves_doubt(answer)
                 if not repeats(answer):
                     raise HopmailError(answer["code"], answer["detail"], answer, in_doubt)
                 causes[server] = f"{connection.host}:{connection.port}: {answer['code']}: {answer['detail']}"
             if time.monotonic() + pause >= deadline:
                 raise HopmailError(
-                    "timeout", f"no success in {self._timeout:g} s. " + "; ".join(causes.values()), in_doubt=in_doubt)
+                    "timeout", f"no success in {self.timeout:g} s. " + "; ".join(causes.values()), in_doubt=in_doubt)
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 

@@ -21,8 +21,10 @@ from decimal import Decimal
 from pathlib import Path
 from unittest import mock
 
-from hopmail import Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, Record, Sender, Unsettled
+from hopmail import (Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, PartlySent, Receipt, Record, Sender,
+                     Unsettled)
 from hopmail.revoked import RevokedServers
+from hopmail.transport import Transport
 
 HANG_UP = None
 NOTE = Message("Note", 1)
@@ -36,6 +38,14 @@ def refusal(status, code, **more):
 
 def saved(count):
     return 200, {"receipts": [{"outcome": "saved"}] * count}
+
+
+def opened(lane, number):
+    return 201, {"id": lane, "next": number}
+
+
+def each(*answers):
+    return 200, {"results": [{"answer" if status < 300 else "problem": body} for status, body in answers]}
 
 
 def issue(folder, name="test"):
@@ -119,6 +129,55 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([request.body["first"] for request in self.requests[1:]], [5, 5, 5, 6])
         self.assertIsNot(self.requests[1].server, self.requests[2].server)
         self.assertIsNot(self.requests[2].server, self.requests[3].server)
+
+    def test_mail_to_many_agents_keeps_each_agents_order_and_repeats_only_what_was_refused(self):
+        self.answers = [each(opened("A", 5), refusal(428, "tag-required", etag="old")), each(opened("B", 1)),
+                        each(refusal(429, "overloaded", number=6, retry=True), DONE), each(DONE)]
+
+        receipts = self.client.sender().send_many([("a", b"1"), ("b", b"2"), ("a", b"3")])
+
+        self.assertEqual([(receipt.agent, receipt.number) for receipt in receipts], [("a", 5), ("b", 1), ("a", 6)])
+        self.assertEqual(self.requests[1].body["lanes"], [{"agent": "b", "ifMatch": "old"}])
+        self.assertEqual(self.requests[3].body["lanes"],
+                         [{"id": "A", "first": 6, "messages": [{"kind": "", "base64": "Mw=="}]}])
+
+    def test_one_agents_refusal_stops_no_other_and_is_in_doubt_only_after_an_unanswered_request(self):
+        refused = each(refusal(410, "retired", number=5, outcome="not-saved"), DONE)
+        for lost in [], [HANG_UP]:
+            self.answers = [each(opened("A", 5), refusal(404, "unknown-agent"), opened("C", 1)), *lost, refused]
+
+            error = self.failure(PartlySent, self.client.sender().send_many, {"a": NOTE, "b": NOTE, "c": NOTE})
+
+            self.assertEqual(pickle.loads(pickle.dumps(error)).receipts, [None, None, Receipt("c", 1)])
+            self.assertEqual({agent: (failure.code, failure.in_doubt) for agent, failure in error.failures.items()},
+                             {"a": ("retired", bool(lost)), "b": ("unknown-agent", False)})
+            self.assertEqual(error.in_doubt, bool(lost))
+
+    def test_unsettled_mail_to_many_agents_is_kept_and_then_flushed_and_closed_together(self):
+        sender, agents = self.connect(timeout=600).sender(), "abcdef"
+        self.answers = [each(*(opened(agent, 1) for agent in agents)), each(*[DONE] * 6)]
+        sender.send_many((agent, NOTE) for agent in agents)
+
+        with mock.patch.object(Transport, "exchange", side_effect=HopmailError("timeout", "why", in_doubt=True)):
+            error = self.failure(PartlySent, sender.send_many, [(agent, NOTE) for agent in agents])
+            self.failure(Unsettled, sender.flush)
+        self.assertEqual([type(failure) for failure in error.failures.values()], [Unsettled] * 6)
+        later = self.failure(PartlySent, sender.send_many, [("a", NOTE)])
+        self.assertEqual((later.receipts, later.failures["a"].code), ([None], "unsettled"))
+
+        self.answers = [each(*[DONE] * 6), each(refusal(409, "fenced"), *[DONE] * 5)]
+        sender.close()
+        self.assertEqual([lane["first"] for lane in self.requests[2].body["lanes"]], [2] * 6)
+        self.assertEqual(self.requests[3].path, "/v1/lanes/close")
+
+    def test_a_server_without_the_routes_for_many_lanes_is_sent_to_one_lane_at_a_time(self):
+        lacking = refusal(404, "no-such-route")
+        self.answers = [lacking, OPENED, OPENED, lacking, refusal(400, "invalid"), DONE]
+
+        error = self.failure(PartlySent, self.client.sender().send_many, {"a": NOTE, "b": NOTE})
+
+        self.assertEqual((error.receipts, error.in_doubt), ([None, Receipt("b", 5)], False))
+        self.assertEqual(len({request.headers["Idempotency-Key"] for request in self.requests[:3]}), 1)
 
     def test_a_hold_is_repeated_under_one_key_and_says_that_it_is_pending(self):
         scope = {"device": "tie", "host": "", "region": ""}

@@ -230,6 +230,37 @@ class ApiTest {
     }
 
     @Test
+    void eachOfManyLanesSucceedsOrFailsByItself() {
+        admin.meter("many-1");
+        admin.meter("many-2");
+        String opening = "{'sender':'admin/many','lanes':[{'agent':'many-1'},{'agent':'nobody'},{'agent':'many-2'}]}";
+        Caller.Answer opened = admin.post("/v1/lanes/open", opening).expect(200);
+        assertThat(opened.at("/results/1/problem/code")).isEqualTo("unknown-agent");
+        String first = "{'id':'" + opened.at("/results/0/answer/id") + "'";
+        String second = "{'id':'" + opened.at("/results/2/answer/id") + "'";
+        String mail = ",'first':1,'messages':[" + NOTE + "]}";
+        String both = "{'lanes':[" + first + mail + ",{'id':'bad'" + mail + "," + second + mail + "]}";
+
+        Caller.Answer sent = admin.post("/v1/lanes/send", both).expect(200);
+        assertThat(List.of(
+                        sent.at("/results/0/answer/receipts/0/outcome"),
+                        sent.at("/results/1/problem/outcome"),
+                        sent.at("/results/2/answer/receipts/0/outcome")))
+                .containsExactly("saved", "not-saved", "saved");
+        assertThat(admin.post("/v1/lanes/open", opening).at("/results/0/problem/code"))
+                .isEqualTo("tag-required");
+
+        admin.post("/v1/lanes/close", "{'lanes':[" + first + "}]}").expect(200);
+        Caller.Answer again = admin.post("/v1/lanes/send", both).expect(200);
+        assertThat(List.of(again.at("/results/0/problem/code"), again.at("/results/2/answer/receipts/0/outcome")))
+                .containsExactly("fenced", "duplicate");
+        assertThat(admin.post("/v1/lanes/close", "{'lanes':[" + (first + "},").repeat(1_000) + first + "}]}")
+                        .expect(400)
+                        .at("/detail"))
+                .contains("1 to 1000 lanes, not 1001");
+    }
+
+    @Test
     void bytesAndTraceContextReachTheAgent() {
         String lane = admin.meter("traced");
         String trace = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";

@@ -46,6 +46,7 @@ public final class Api {
                         HoldRoutes.ALL,
                         LockRoutes.ALL,
                         MailRoutes.ALL,
+                        ManyLanesRoutes.ALL,
                         SourceRoutes.ALL,
                         ClusterRoutes.all(status),
                         RightRoutes.all(authority),

@@ -51,6 +51,9 @@ final class RouteRights {
             Right.SEND,
             List.of(
                     "POST /v1/lanes",
+                    "POST /v1/lanes/open",
+                    "POST /v1/lanes/send",
+                    "POST /v1/lanes/close",
                     "DELETE /v1/lanes/{lane}",
                     "PUT /v1/lanes/{lane}/messages/{number}",
                     "POST /v1/lanes/{lane}/messages",

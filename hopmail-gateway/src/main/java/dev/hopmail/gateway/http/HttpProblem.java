@@ -112,7 +112,16 @@ public final class HttpProblem extends RuntimeException {
         return this;
     }
 
+    /** One that {@link #with} has added. */
+    public @Nullable Object member(String name) {
+        return extensions.get(name);
+    }
+
     public byte[] body(@Nullable String path) {
+        return Json.MAPPER.writeValueAsBytes(members(path));
+    }
+
+    public Map<String, Object> members(@Nullable String path) {
         Map<String, Object> body = new LinkedHashMap<>();
         body.put("type", "urn:hopmail:problem:" + code);
         body.put("title", HttpStatus.forStatus(status).getMessage());
@@ -123,7 +132,7 @@ public final class HttpProblem extends RuntimeException {
         }
         body.put("code", code);
         body.putAll(extensions);
-        return Json.MAPPER.writeValueAsBytes(body);
+        return body;
     }
 
     public void respond(Context context) {
