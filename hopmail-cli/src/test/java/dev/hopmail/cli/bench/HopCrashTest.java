@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ class HopCrashTest {
     private static final String SOURCE = "host-0";
     private static final String DESTINATION = "host-1";
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration RETURN_PATIENCE = Duration.ofSeconds(25);
 
     enum Victim {
         SOURCE_HOST,
@@ -88,7 +90,7 @@ class HopCrashTest {
     @ParameterizedTest
     @MethodSource("cases")
     void oneCopyLivesOnWithAllItsMail(Victim victim, HopStep step) throws Exception {
-        awaitHealth();
+        awaitHealth(RETURN_PATIENCE);
         String agent = victim + "." + step;
         client.create(agent, "Diarist", SOURCE, null).get();
         Correspondence mail = new Correspondence(agent);
@@ -117,7 +119,7 @@ class HopCrashTest {
 
         // What comes back must not bring a second copy with it.
         target.start();
-        awaitHealth();
+        awaitHealth(RETURN_PATIENCE);
         mail.send("last");
         assertThat(mail.receipts.getLast().get().acknowledged()).isTrue();
         assertThat(client.read(agent).get().get(Diarist.DIARY).orElseThrow())
@@ -160,7 +162,7 @@ class HopCrashTest {
         }
     }
 
-    private static String nameOf(Victim victim, String agent) {
+    private static String nameOf(Victim victim, String agent) throws InterruptedException {
         return switch (victim) {
             case SOURCE_HOST -> SOURCE;
             case DESTINATION_HOST -> DESTINATION;
@@ -170,36 +172,49 @@ class HopCrashTest {
         };
     }
 
-    private static String leaderOf(int group) {
-        return client.status().join().stream()
+    private static String leaderOf(int group) throws InterruptedException {
+        return awaitHealth(Duration.ZERO).stream()
                 .filter(member -> member.group() == group && member.leading())
                 .findFirst()
                 .orElseThrow()
                 .server();
     }
 
-    /** Waits until every member is verified, every leader is the preferred one and every host is up. */
-    private static void awaitHealth() throws InterruptedException {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
-        for (List<MemberStatus> members = client.status().join();
-                !healthy(members);
-                members = client.status().join()) {
-            assertThat(System.nanoTime() < deadline)
-                    .as("the cluster is whole again: %s", members)
-                    .isTrue();
+    /**
+     * Waits until every member is verified, every group has one leader and every host is up. Leaders get only so long to
+     * return to their first members, since a server that has stalled twice rests for minutes.
+     */
+    private static List<MemberStatus> awaitHealth(Duration forReturns) throws InterruptedException {
+        long began = System.nanoTime();
+        while (true) {
+            List<MemberStatus> members = client.status().join();
+            Duration waited = Duration.ofNanos(System.nanoTime() - began);
+            if (healthy(members) && (ledByFirstMembers(members) || waited.compareTo(forReturns) >= 0)) {
+                return members;
+            }
+            assertThat(waited).as("the cluster is whole again: %s", members).isLessThan(PATIENCE);
             Thread.sleep(50);
         }
     }
 
     private static boolean healthy(List<MemberStatus> members) {
-        return members.size() == 3 * topology.map().groups().size()
+        List<Integer> led = members.stream()
+                .filter(MemberStatus::leading)
+                .map(MemberStatus::group)
+                .toList();
+        int groups = topology.map().groups().size();
+        return members.size() == 3 * groups
+                && led.size() == groups
+                && Set.copyOf(led).size() == groups
                 && members.stream()
                         .allMatch(member -> member.log().verified()
-                                && member.leading()
-                                        == topology.members(member.group())
-                                                .getFirst()
-                                                .equals(member.server())
                                 && (member.depot() == null
                                         || member.depot().hosts().stream().allMatch(DepotStatus.HostStatus::up)));
+    }
+
+    private static boolean ledByFirstMembers(List<MemberStatus> members) {
+        return members.stream()
+                .filter(MemberStatus::leading)
+                .allMatch(leader -> topology.members(leader.group()).getFirst().equals(leader.server()));
     }
 }
