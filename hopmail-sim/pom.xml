@@ -29,7 +29,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- A simulated cluster has one thread. -->
-          <forkCount>0.25C</forkCount>
+          <forkCount>0.4C</forkCount>
         </configuration>
       </plugin>
     </plugins>

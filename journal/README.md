@@ -70,6 +70,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Every fault script, before 0.5.0](all-fault-scripts.md) |
 | | [A review of the tests that changed for 0.6.0](changed-tests-0.6.0.md) |
 | | [A review of the tests that changed for 0.7.0](changed-tests-0.7.0.md) |
+| | [Races in CI, and its time](races-in-ci.md) |
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |
