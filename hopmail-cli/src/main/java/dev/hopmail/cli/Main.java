@@ -5,6 +5,7 @@ import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.ApprovalsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
 import dev.hopmail.cli.agent.BroadcastCommand;
+import dev.hopmail.cli.agent.ClientCommand;
 import dev.hopmail.cli.agent.EventsCommand;
 import dev.hopmail.cli.agent.FeedsCommand;
 import dev.hopmail.cli.agent.InspectCommand;
@@ -37,6 +38,7 @@ import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
 import dev.hopmail.cli.cluster.LocksCommand;
 import dev.hopmail.cli.cluster.LoginCommand;
+import dev.hopmail.cli.cluster.OperatorCommand;
 import dev.hopmail.cli.cluster.OutstationCommand;
 import dev.hopmail.cli.cluster.RejoinCommand;
 import dev.hopmail.cli.cluster.RestoreCommand;
@@ -52,8 +54,10 @@ import dev.hopmail.cli.cluster.UpgradeCommand;
 import dev.hopmail.cli.demo.DemoCommand;
 import dev.hopmail.cli.project.DeployCommand;
 import dev.hopmail.cli.project.NewCommand;
+import dev.hopmail.runtime.HeadStart;
 import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.log.ProcessLog;
+import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -151,15 +155,32 @@ public final class Main {
         if (args.length > 0 && SERVICES.contains(args[0])) {
             ProcessLog.neverBlock();
         }
-        System.exit(commandLine(args).execute(args));
+        System.exit(parser(args).execute(args));
+    }
+
+    /** Most of a short command's time goes to building its parser and to initialising libraries, so those overlap. */
+    static CommandLine parser(String... args) {
+        boolean connects = named(args).stream().anyMatch(Main::connects);
+        return connects ? HeadStart.during(() -> commandLine(args)) : commandLine(args);
+    }
+
+    private static boolean connects(Class<?> command) {
+        return ClientCommand.class.isAssignableFrom(command)
+                || OperatorCommand.class.isAssignableFrom(command)
+                || Arrays.stream(command.getAnnotation(Command.class).subcommands())
+                        .anyMatch(Main::connects);
+    }
+
+    private static List<Class<?>> named(String... args) {
+        String name = args.length == 0 || args[0].equals("help") ? "" : args[0];
+        return COMMANDS.stream()
+                .filter(command -> command.getAnnotation(Command.class).name().equals(name))
+                .toList();
     }
 
     /** A parser for those arguments. Inspecting a subcommand is slow, so it holds only the one that they name. */
     public static CommandLine commandLine(String... args) {
-        String name = args.length == 0 || args[0].equals("help") ? "" : args[0];
-        List<Class<?>> named = COMMANDS.stream()
-                .filter(command -> command.getAnnotation(Command.class).name().equals(name))
-                .toList();
+        List<Class<?>> named = named(args);
         CommandLine line = new CommandLine(new Main());
         (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
         return Failures.reportedBy(line);

@@ -26,7 +26,9 @@ public final class Jvm {
         /** Tens or hundreds of agents. */
         HOST,
         /** Thousands of agents. */
-        LARGE_HOST
+        LARGE_HOST,
+        /** One that ends soon. */
+        COMMAND
     }
 
     private Jvm() {}

@@ -86,7 +86,7 @@ public final class Authority {
             Pem.write(folder.resolve(Credentials.CA_FILE), List.of(certificate));
             Pem.write(folder.resolve(KEY_FILE), pair.getPrivate());
             return new Authority(folder, List.of(certificate), pair.getPrivate());
-        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+        } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("cannot make a certificate authority", e);
         }
     }
@@ -204,7 +204,7 @@ public final class Authority {
                 draft.addExtension(Extension.subjectAlternativeName, false, alternativeNames(names));
             }
             return seal(draft, key);
-        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+        } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("cannot sign a certificate for " + identity.name(), e);
         }
     }
@@ -254,10 +254,14 @@ public final class Authority {
                         new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
-    static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer)
-            throws GeneralSecurityException, OperatorCreationException {
-        return new JcaX509CertificateConverter()
-                .getCertificate(
-                        draft.build(new JcaContentSignerBuilder(Chains.signatureAlgorithm(signer)).build(signer)));
+    /** Throws none of Bouncy Castle's exceptions. A class that caught one would make each start check its signed jar. */
+    static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer) throws GeneralSecurityException {
+        try {
+            return new JcaX509CertificateConverter()
+                    .getCertificate(
+                            draft.build(new JcaContentSignerBuilder(Chains.signatureAlgorithm(signer)).build(signer)));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException(e);
+        }
     }
 }

@@ -18,7 +18,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.operator.OperatorCreationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,7 @@ public final class Delegation {
                 chain.add(Base64.getEncoder().encodeToString(each.getEncoded()));
             }
             return chain;
-        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+        } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("cannot sign a certificate for " + person.name(), e);
         }
     }
