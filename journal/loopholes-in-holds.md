@@ -29,6 +29,7 @@ It errs on the safe side. A depot that lags refuses a covered command that was r
 
 A depot that returns may have its host back before it has the book. So an old command first asks the roster, and waits up to 1 s. Waiting longer would make commands depend on the roster.
 A depot that cannot reach it therefore still sends the command, as it would while the hold was pending there.
+At first that wait's timer outlived its leader. If the same member led again within the second, the ended leader's dispatcher sent the command. Now the timer wakes no agent.
 
 ## An unknown outcome at a rewired device
 

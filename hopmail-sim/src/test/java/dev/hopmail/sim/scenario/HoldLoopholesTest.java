@@ -17,11 +17,13 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -199,6 +201,66 @@ class HoldLoopholesTest extends HeldGrid {
     }
 
     @Test
+    void norOneThatWaitedForTheRosterUnderAnEarlierLeader() {
+        grid.failure = new IllegalStateException("the gateway is down");
+        order(turn -> turn.effect(close("host-1")));
+        Runnable tell = drop(frame -> frame instanceof HoldFrame.Book);
+        HoldRequest.Place place = new HoldRequest.Place("permit", TIE, "Ana", "work");
+        grid.await(grid.client.call(ClusterMap.ROSTER, place));
+        grid.await(grid.client.call(ClusterMap.ROSTER, new HoldRequest.Release(place.id())));
+
+        // No leader lasts long enough to give up on the roster, but each soon leads again.
+        keepHandingOver(depotOf("host-1"), 6);
+        grid.runSeconds(2);
+        grid.failure = null;
+        grid.runSeconds(3);
+        tell.run();
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.outcomes)
+                .singleElement()
+                .matches(outcome -> outcome.detail().contains(place.id()));
+    }
+
+    private void keepHandingOver(int depot, int seconds) {
+        long end = grid.world.now() + seconds * World.SECOND;
+        long[] due = {0};
+        grid.cluster.network().onHandled((node, link, frame) -> {
+            long now = grid.world.now();
+            if (frame instanceof LogFrame.Append append && link.peerGroup() == depot && now >= due[0] && now < end) {
+                due[0] = now + 400 * World.MILLI;
+                node.node().receive(link, new LogFrame.TakeOver(append.term(), false));
+            }
+        });
+    }
+
+    @Test
+    void aHostThatMovesRightAfterAReleaseSendsOnlyNewCommands() {
+        int from = depotOf("host-1");
+        grid.await(grid.client.create("other", "Crew", farHost(), null));
+        grid.runSeconds(1);
+        Runnable mend = drop(frame -> frame instanceof ParcelFrame);
+        grid.await(grid.client.sender("ops/far").send("other", grid.script(turn -> {
+            turn.hop("host-1");
+            turn.effect(close("host-1"));
+        })));
+        grid.runSeconds(1);
+        HoldStatus held = hold(HoldScope.ofHost("host-1"));
+        grid.cluster.machines().getFirst().skewClock(-3_600_000_000L);
+        release(held);
+
+        change(new RosterRequest.MoveHosts(List.of("host-1"), depotOf(farHost())));
+        mend.run();
+        grid.runSeconds(30);
+
+        assertThat(depotOf("host-1")).isNotEqualTo(from);
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.REFUSED);
+        assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
+    }
+
+    @Test
     void norOneThatOutwaitedARestoresStop() {
         SimRestore restore = new SimRestore(grid.cluster);
         Backup.tellClients(grid.cluster, restore.runUnreviewed(restore.plan(new Backup(grid.cluster).remains())));
@@ -298,6 +360,23 @@ class HoldLoopholesTest extends HeldGrid {
         });
 
         assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.REFUSED);
+    }
+
+    @KnownIssue
+    void withoutTheRosterAnUnknownOutcomeDelaysNoNamesakeAtAnotherHost() {
+        change(new RosterRequest.AssignDevices("host-1", List.of("tap"), false));
+        change(new RosterRequest.UnassignDevices(List.of("tap")));
+        grid.await(grid.client.create("other", "Crew", "host-2", null));
+        grid.runSeconds(3);
+        var _ = takeMajorityFrom(ClusterMap.ROSTER);
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(new TimeoutException());
+        order(turn -> turn.effect(Effect.at("host-1", UNIT, "tie", "open")));
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+
+        grid.await(grid.client.sender("ops/other").send("other", grid.script(turn -> turn.effect(close("host-2")))));
+        grid.runSeconds(10);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(grid.operated).containsExactly("close@host-2"));
     }
 
     @Test

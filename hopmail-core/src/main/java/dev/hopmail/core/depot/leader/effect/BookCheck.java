@@ -7,6 +7,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -34,7 +35,7 @@ public final class BookCheck {
         this.freshUntilNanos = context.env().nanos();
     }
 
-    /** Whether the command must wait. Its agent is then woken. */
+    /** Whether the command must wait. The roster's answer wakes its agent, and its silence does not. */
     boolean delays(Resident agent, Effects.Pending effect) {
         if (holds.version() == 0
                 || effect.act().read()
@@ -46,8 +47,9 @@ public final class BookCheck {
             long question = ++questions;
             context.tellRoster(holds.question());
             context.env().schedule(PATIENCE_NANOS, () -> {
+                // This leader may have ended since, so it wakes nobody. The dispatcher polls those that wait.
                 if (question == questions) {
-                    goOn();
+                    endQuestion();
                 }
             });
         }
@@ -57,16 +59,16 @@ public final class BookCheck {
 
     public void heard(HoldFrame.Current word) {
         if (word.version() == holds.version()) {
-            goOn();
+            List<Resident> woken = List.copyOf(waiting);
+            endQuestion();
+            woken.stream().filter(agent -> Progress.find(agent) != null).forEach(wake);
         }
     }
 
-    private void goOn() {
+    private void endQuestion() {
         if (!waiting.isEmpty()) {
             freshUntilNanos = context.env().nanos() + FRESH_NANOS;
-            Set<Resident> woken = new LinkedHashSet<>(waiting);
             waiting.clear();
-            woken.stream().filter(agent -> Progress.find(agent) != null).forEach(wake);
         }
     }
 }
