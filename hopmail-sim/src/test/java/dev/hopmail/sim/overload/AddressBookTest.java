@@ -70,6 +70,28 @@ final class AddressBookTest {
         assertThat(fleet.count(Counter.POINTERS_FOLLOWED)).isGreaterThan(100);
     }
 
+    /** The pages that are fetched in 70 s of mail to agents whose hops no bulletin tells of. One for each of six pairs fills all books. */
+    private static long pagesAmidHops(int receivers, int perSecond) {
+        Fleet fleet = fleet(3, 3, _ -> {});
+        Team senders = fleet.team("from", 3, fleet.hosts).rate(0, perSecond).rate(70, 0);
+        senders.receivers = fleet.team("to", receivers, fleet.hosts).rate(70, 0);
+        senders.receivers.hopNanos = 5 * World.SECOND;
+        fleet.start();
+        fleet.cluster.network().tap((_, _, frame, _) -> !(frame instanceof RouteFrame.Bulletin));
+        fleet.runTo(70);
+        return fleet.count(Counter.ADDRESS_PAGES);
+    }
+
+    @Test
+    void aFewDetoursDoNotHaveADepotReadAgain() {
+        assertThat(pagesAmidHops(15, 2)).isEqualTo(6);
+    }
+
+    @Test
+    void manyDo() {
+        assertThat(pagesAmidHops(60, 30)).isGreaterThan(6);
+    }
+
     @Test
     void theReleaseBeforeIsNotAsked() {
         Fleet fleet = started(

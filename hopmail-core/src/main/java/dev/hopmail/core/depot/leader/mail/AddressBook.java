@@ -28,12 +28,18 @@ public final class AddressBook {
     private static final long ANSWER_NANOS = 1_000_000_000;
     /** Between two readings of a whole depot. */
     private static final long REST_NANOS = 60_000_000_000L;
+    /** A depot is read again only after so many misses for each page, since agents on their way always cause a few. */
+    private static final int MISSES_FOR_A_PAGE = 32;
     /** A full table may be full of agents that have retired. */
     private static final long FULL_TABLE_NANOS = 600_000_000_000L;
 
     /** How far one depot's residents have been read. */
     private static final class Reading {
         int next;
+        int pages;
+        /** Before the next reading. */
+        int missesLeft;
+
         long askAt;
 
         Reading(long now) {
@@ -69,14 +75,18 @@ public final class AddressBook {
         }
     }
 
-    /** A letter from here has been passed on to that depot. */
-    void detoured(int depot) {
-        if (asks >= ASKS_A_TICK || !pays() || depot == context.group() || !context.connected(depot)) {
+    /** A letter from here has been passed on to that depot. Call it before {@link #correct}. */
+    void detoured(String receiver, int depot) {
+        if (!pays() || depot == context.group() || !context.connected(depot)) {
             return;
         }
         long now = context.env().nanos();
         Reading reading = readings.computeIfAbsent(depot, (int _) -> new Reading(now));
-        if (now - reading.askAt >= 0) {
+        if (reading.missesLeft > 0) {
+            // Only lone letters go by the book, so others take detours that no reading would spare them.
+            boolean listed = table != null && table.depotOf((int) Hints.key(Name.of(receiver))) == depot;
+            reading.missesLeft -= listed ? 0 : 1;
+        } else if (asks < ASKS_A_TICK && now - reading.askAt >= 0) {
             asks++;
             reading.askAt = now + ANSWER_NANOS;
             context.send(depot, new RouteFrame.AskAddresses(reading.next));
@@ -116,7 +126,13 @@ public final class AddressBook {
         }
         context.count(Counter.ADDRESS_PAGES);
         reading.next = page.next();
-        reading.askAt = page.next() == 0 ? now + REST_NANOS : now;
+        reading.pages++;
+        reading.askAt = now;
+        if (page.next() == 0) {
+            reading.askAt += REST_NANOS;
+            reading.missesLeft = MISSES_FOR_A_PAGE * reading.pages;
+            reading.pages = 0;
+        }
     }
 
     /** Beside the budget, as hints are: a 32nd as much for one leader, and an eighth if a server led all its depots. */

@@ -465,10 +465,10 @@ public final class OutboxSender {
 
     /** Charges mail to the group that has it now, so that a slow depot fills no channel but its own. */
     public void forwarded(RouteFrame.Forwarded.Leg leg) {
-        router.learn(leg.receiver(), leg.place());
         if (leg.place().incarnation() != 0) {
-            router.addresses().detoured(leg.place().depot());
+            router.addresses().detoured(leg.receiver(), leg.place().depot());
         }
+        router.learn(leg.receiver(), leg.place());
         // The end of that leader's channel has come and gone without it.
         boolean lost = leg.term() < context.termOf(leg.group());
         Transmission transmission =
