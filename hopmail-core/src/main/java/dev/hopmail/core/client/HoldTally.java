@@ -7,7 +7,9 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,6 +73,32 @@ final class HoldTally {
                 .filter(attempt -> scope.coversDevice(attempt.device()) && topology.mayCover(scope, attempt.host()));
     }
 
+    /** A depot speaks for an agent that has just left it too, and may not know that its attempt has been given up since. */
+    private static void merge(Set<HoldStatus.OpenAttempt> listed, List<HoldStatus.OpenAttempt> more) {
+        Set<List<String>> givenUpBefore = givenUp(listed);
+        Set<List<String>> givenUpNow = givenUp(more);
+        listed.removeIf(attempt -> isUnderWay(attempt) && givenUpNow.contains(placeOf(attempt)));
+        more.stream()
+                .filter(attempt -> !(isUnderWay(attempt) && givenUpBefore.contains(placeOf(attempt))))
+                .forEach(listed::add);
+    }
+
+    /** The commands and hosts that are listed, but with no attempt under way. */
+    private static Set<List<String>> givenUp(Collection<HoldStatus.OpenAttempt> attempts) {
+        Set<List<String>> places =
+                attempts.stream().map(HoldTally::placeOf).collect(Collectors.toCollection(HashSet::new));
+        attempts.stream().filter(HoldTally::isUnderWay).map(HoldTally::placeOf).forEach(places::remove);
+        return places;
+    }
+
+    private static List<String> placeOf(HoldStatus.OpenAttempt attempt) {
+        return List.of(attempt.command(), attempt.host());
+    }
+
+    private static boolean isUnderWay(HoldStatus.OpenAttempt attempt) {
+        return attempt.why().equals(HoldAnswer.UNDER_WAY);
+    }
+
     private HoldStatus statusOf(Hold hold) {
         HoldScope scope = hold.scope();
         Set<String> pending = new TreeSet<>();
@@ -87,7 +115,7 @@ final class HoldTally {
             }
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
             waitedFor(standing, aged, topology).forEach(pending::add);
-            covered(scope, standing.attempts()).forEach(attempts::add);
+            merge(attempts, covered(scope, standing.attempts()).toList());
         }
         if (!lacking.isEmpty()) {
             Set<String> listed =

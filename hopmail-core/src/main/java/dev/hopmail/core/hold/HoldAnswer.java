@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** What a group says of its holds. */
 public sealed interface HoldAnswer extends Answer {
+    /** Why an attempt is listed while its host is still expected to answer. */
+    String UNDER_WAY = "it is under way";
+
     /**
      * The holds that were asked about and that the group has committed. Its depot has put one in force at a host unless the
      * hold is younger than that host's wait.

@@ -55,6 +55,23 @@ class HoldInForceTest extends HeldGrid {
     }
 
     @Test
+    void anAttemptIsListedOnceThoughItsAgentWasRescuedToAnotherDepot() {
+        List<String> neighbours = grid.cluster.shape().hosts().stream()
+                .filter(host -> !host.equals("host-1") && depotOf(host) == depotOf("host-1"))
+                .toList();
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Drain(neighbours, true)));
+        grid.runSeconds(2);
+        waitInConnector();
+        var _ = cutOff("host-1");
+        grid.runSeconds(15);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+
+        assertThat(hold(TIE).attempts())
+                .singleElement()
+                .matches(open -> open.why().contains("frozen"));
+    }
+
+    @Test
     void aHostThatLacksTheHoldGetsNoFurtherLease() {
         Connector.Command waiting = waitInConnector();
         var _ = drop(frame -> frame instanceof DepotFrame.HoldsChanged);

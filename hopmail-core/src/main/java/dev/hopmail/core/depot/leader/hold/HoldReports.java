@@ -178,7 +178,7 @@ final class HoldReports {
         Holders.Holder latest = holders.latest();
         List<HoldStatus.OpenAttempt> attempts = new ArrayList<>();
         if (latest != null) {
-            attempts.add(attempt(open, latest.host(), "it is under way"));
+            attempts.add(attempt(open, latest.host(), HoldAnswer.UNDER_WAY));
         }
         for (Holders.Holder lost : holders.open()) {
             attempts.add(attempt(
