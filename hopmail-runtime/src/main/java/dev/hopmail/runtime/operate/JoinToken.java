@@ -114,9 +114,8 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
         } catch (MalformedException e) {
             throw new IllegalArgumentException("this token was made by another release; ask for a new one", e);
         } finally {
-            for (String file : List.of(Credentials.CA_FILE, Credentials.CERTIFICATE_FILE, Credentials.KEY_FILE, "")) {
-                Files.deleteIfExists(pass.resolve(file));
-            }
+            // With what the link has noted beside the credentials, such as failovers.
+            PrivateFiles.deleteTree(pass);
         }
     }
 
