@@ -87,6 +87,7 @@ public final class Reseating {
 
     private ClusterMap with(List<Server> servers, List<Group> groups, List<Host> hosts, List<String> revoked) {
         return contents.reseated(servers, groups, hosts, revoked)
+                .asTwoSites(site.twoSites())
                 .replacingAfter(site.replaceAfterSeconds())
                 .with(new Quorums(site.groupSize(), site.quorums().near()));
     }

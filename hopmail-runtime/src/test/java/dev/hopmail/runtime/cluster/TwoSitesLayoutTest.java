@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Sites;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +91,18 @@ class TwoSitesLayoutTest {
         assertThatThrownBy(() -> Planner.nearRegions(map, List.of(), Set.of())).hasMessageContaining("near quorums");
         assertThatThrownBy(() -> Sites.of(map).checkNewcomer(map, new ClusterMap.Server("s", "s:1", "third", "s")))
                 .hasMessageContaining("a third site");
+    }
+
+    @Test
+    void aRestoreTakesTheLayoutOfItsNewMachines() throws IOException {
+        ClusterFile twoSites = plan(LAYOUT, "east:3 west:3");
+        ClusterFile usual = plan("group_size = 4", "east:3 west:3");
+        Path file = folder.resolve("machines.toml");
+
+        assertThat(MachinesFile.like(file, twoSites, 6, false).map().twoSites()).isFalse();
+        assertThat(Reseating.onto(twoSites.map(), usual.map()).twoSites()).isFalse();
+        assertThat(Sites.of(Reseating.onto(usual.map(), twoSites.map())).exist())
+                .isTrue();
     }
 
     @Test
