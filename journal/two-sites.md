@@ -58,6 +58,19 @@ A client at first told a server of the other site's failover only with its next 
 
 A restarted member forgets how much had committed. If the two pairs shared no term, a salvage would take them for one sound group with different tails. So it sees a fork in two disjoint pairs of voters.
 
+## A second reading
+
+A model that had not written this read the quorum rules against the argument above, and found no case that loses a commit. It then used a cluster at one site. Each of these failed a test before it was fixed:
+
+| What went wrong | Why |
+|---|---|
+| At one site, a large hop or turn waited for ever | Its claim on memory needed three of the map's four members |
+| After any failover, `hopmail join` failed, with its token used up | The link noted the failover in a temporary folder, which then could not be deleted |
+| At one site with four servers or more, adding a host was refused | It was given a new district, which needs both sites |
+| After a double failover, a server did not tell its hosts | It told a link only ahead of the next frame, and its members send none |
+| A restore could not leave the layout | The layout's mark is among the revocations, which a restore keeps |
+| A refusal showed `\u000a` | The CLI escapes line breaks in errors |
+
 ## What it costs
 
 - While one server is down, a restart of its neighbour stalls their groups. In other groups of four it would not.

@@ -125,11 +125,11 @@ public final class SiteSwitch {
                             .add(group.label()));
         }
         if (!obstacles.isEmpty()) {
-            throw refusal("a failover to " + site + " could lose mail, so nothing has changed."
+            throw refusal("a failover to " + site + " could lose mail, so nothing has changed. In "
                     + obstacles.entrySet().stream()
                             .limit(MOST_OBSTACLES)
-                            .map(each -> "\n  In " + Names.summary(each.getValue()) + ": " + each.getKey())
-                            .collect(Collectors.joining()));
+                            .map(each -> Names.summary(each.getValue()) + ": " + each.getKey())
+                            .collect(Collectors.joining("; in ")));
         }
         String other = sites().otherThan(site);
         String prover = survey.furthest(ClusterMap.ROSTER).orElseThrow().getKey();

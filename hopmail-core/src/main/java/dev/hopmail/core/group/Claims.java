@@ -123,7 +123,9 @@ public final class Claims {
         if (answer.granted()) {
             claim.grantedBy.add(server);
             List<String> members = context.topology().members(key.group);
-            claim.held = claim.grantedBy.containsAll(members)
+            // After a failover, one site's members are no majority, and the other site may be gone.
+            String alone = context.env().eras().failovers().history().alone();
+            claim.held = claim.grantedBy.containsAll(context.topology().sites().at(alone, members))
                     || (now - claim.askedAt >= PATIENCE_NANOS && 2 * claim.grantedBy.size() > members.size());
         } else {
             claim.round = 0;

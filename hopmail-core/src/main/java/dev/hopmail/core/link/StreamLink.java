@@ -154,8 +154,9 @@ public abstract class StreamLink implements Link {
     private void take(FailoverHistory theirs) {
         failovers.heard(peer().role(), theirs);
         answerWithFailovers();
-        if (!failovers.ofServer() && !watchesForSplit) {
-            // A client may hear of the other site's failover while it has nothing more to ask here.
+        if (!watchesForSplit) {
+            // No later frame may follow: a client may have nothing more to ask, and a split server's members stand
+            // still.
             watchesForSplit = true;
             cancelOnceEnded(failovers.onSplit(() -> owner.execute(this::answerWithFailovers)));
         }

@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Districts;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.roster.placement.HostShares;
@@ -73,13 +74,21 @@ public final class HostChanges {
     /** A region's districts take turns, so that neighbours who join together do not share a leader. */
     private int nextDistrict(String region, SequencedMap<Integer, Integer> sizes, List<Group> added) {
         int hosts = 1 + sizes.values().stream().mapToInt(Integer::intValue).sum();
-        boolean wantsMore =
-                sizes.size() < Districts.wanted(region, hosts, depotServers) && depotServers.size() >= groupSize();
+        boolean wantsMore = sizes.size() < Districts.wanted(region, hosts, depotServers)
+                && depotServers.size() >= groupSize()
+                && bothSitesCanFound();
         return sizes.entrySet().stream()
                 .filter(district -> !wantsMore && district.getValue() < Layout.DISTRICT_HOSTS)
                 .findFirst()
                 .map(Map.Entry::getKey)
                 .orElseGet(() -> addDepot(added, region));
+    }
+
+    /** True in any other layout. */
+    private boolean bothSitesCanFound() {
+        List<String> names = depotServers.stream().map(Server::name).toList();
+        Sites sites = topology.sites();
+        return sites.names().stream().allMatch(site -> sites.at(site, names).size() >= Sites.MEMBERS_AT_EACH);
     }
 
     private int groupSize() {
@@ -105,7 +114,11 @@ public final class HostChanges {
         List<Group> groups =
                 Stream.concat(map.groups().stream(), added.stream()).toList();
         int size = groupSize();
-        if (depotServers.size() < size) {
+        if (!bothSitesCanFound()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "a new district needs two running depot servers at each site; after a failover, first run: hopmail rejoin");
+        } else if (depotServers.size() < size) {
             // A log is founded only by all of its members together.
             throw new HopmailException(
                     Problem.CONFLICT,

@@ -307,11 +307,11 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.SetGroupSize set -> Reshaping.setSize(decision, set.size(), watchers.working());
             case RosterRequest.SetNear set -> Reshaping.setNear(decision, set, watchers.working());
             case RosterRequest.AddHosts add ->
-                new HostChanges(decision, watchers.working()).add(add.hosts(), add.newDistrict());
+                new HostChanges(decision, possibleFounders()).add(add.hosts(), add.newDistrict());
             case RosterRequest.RemoveHosts remove ->
                 new HostChanges(decision, watchers.working()).remove(remove.hosts());
             case RosterRequest.MoveHosts move ->
-                new HostChanges(decision, watchers.working()).move(move.hosts(), move.depot());
+                new HostChanges(decision, possibleFounders()).move(move.hosts(), move.depot());
             case RosterRequest.SetBalancing set -> Balancer.set(decision, set.on());
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.working()).drain(drain.hosts(), drain.draining());
@@ -331,6 +331,12 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Deploy deploy -> new BundleChanges(decision).deploy(deploy);
             case RosterRequest.Activate activate -> new BundleChanges(decision).activate(activate.version());
         }
+    }
+
+    /** A server that a failover has fenced may run, but can found nothing. */
+    private Set<String> possibleFounders() {
+        String alone = context.env().eras().failovers().history().alone();
+        return Set.copyOf(state.topology().sites().at(alone, List.copyOf(watchers.working())));
     }
 
     private Supplier<Answer> decide(Decision decision, Request request) {

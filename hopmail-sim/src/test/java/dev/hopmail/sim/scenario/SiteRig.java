@@ -9,16 +9,26 @@ import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Objects;
 
-/** A {@link Rig} with two servers at each of two sites, and an operator at each. */
+/** A {@link Rig} with two servers or more at each of two sites, and an operator at each. */
 final class SiteRig {
     static final String EAST = "region-0";
     static final String WEST = "region-1";
 
     private static final long PATIENCE = 20 * World.SECOND;
 
-    final Rig rig = Rig.atTwoSites(4);
-    final SimSites atEast = new SimSites(rig.cluster, EAST);
-    final SimSites atWest = new SimSites(rig.cluster, WEST);
+    final Rig rig;
+    final SimSites atEast;
+    final SimSites atWest;
+
+    SiteRig() {
+        this(4);
+    }
+
+    SiteRig(int servers) {
+        rig = Rig.atTwoSites(servers);
+        atEast = new SimSites(rig.cluster, EAST);
+        atWest = new SimSites(rig.cluster, WEST);
+    }
 
     List<SimServer> servers(String site) {
         return rig.cluster.servers().stream()

@@ -98,6 +98,18 @@ class SplitSitesTest {
     }
 
     @Test
+    void everyHostIsToldWithoutWaitingForItsLeaseToEnd() {
+        split().run();
+
+        rig.until(() -> rig.cluster.servers().stream()
+                .anyMatch(server -> SiteRig.knownTo(server.machine()).split()));
+        rig.runSeconds(0.02);
+
+        assertThat(rig.cluster.hosts())
+                .allMatch(host -> SiteRig.knownTo(host.machine()).split());
+    }
+
+    @Test
     void aHostThatReachesBothStopsBoth() {
         Runnable mend = split();
         List<SimMachine> west = new ArrayList<>(sites.machines(WEST));

@@ -82,7 +82,10 @@ class TwoSitesTest {
         second.swapFolder(old);
         rig.cluster.restart(second.machine());
 
-        assertThatThrownBy(() -> sites.failOverTo(EAST)).hasMessageContaining("server-3 has restarted");
+        assertThatThrownBy(() -> sites.failOverTo(EAST))
+                .hasMessageContaining("server-3 has restarted")
+                // The CLI shows a line break in an error as an escape.
+                .hasMessageNotContaining("\n");
         order(first, new Failover(1, 1, EAST, 0, "", "", false));
         rig.runSeconds(5);
         assertThat(anyGroupServes()).isFalse();
