@@ -288,6 +288,23 @@ class HoldLoopholesTest extends HeldGrid {
         assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
     }
 
+    @KnownIssue
+    void aNewDepotRefusesNothingForAHoldThatEndedBeforeIt() {
+        release(hold(HoldScope.EVERYTHING));
+        Runnable mend = drop(frame -> frame instanceof HoldFrame);
+        change(new RosterRequest.AddHosts(List.of(new ClusterMap.Host("new", "north", "new", 0, false)), true));
+        grid.cluster.startAdded(grid.await(grid.client.confirmedTopology()).host("new"));
+        grid.runSeconds(10);
+        grid.await(grid.client.move(CREW, "new"));
+        order(turn -> turn.effect(close("new")));
+
+        mend.run();
+        grid.runSeconds(3);
+
+        assertThat(grid.outcomes).hasSize(1);
+        ExpectedFailure.rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED));
+    }
+
     @Test
     void aReleaseSparesWhatItsHoldDidNotCover() {
         Runnable mend = strandCommand();
