@@ -217,10 +217,12 @@ final class LeaderTransfer {
         // An election goes to the longest log, which need not be on the server that has room for it.
         boolean heirsHaveRoom =
                 large() && !context.topology().district(context.group()).isEmpty();
+        // A backlog on a server with two depots would only grow.
+        boolean patient = service.behind() && !leadsAnotherDepot(context.server());
         for (String member : members.subList(0, heirsHaveRoom && members.indexOf(context.server()) > 1 ? 2 : 1)) {
             if (handover == null
                     && !health.onProbation(member)
-                    && tenure.ready(member, gauge.strict(), service.hostsHeard(), service.behind())
+                    && tenure.ready(member, gauge.strict(), service.hostsHeard(), patient)
                     && log.couldTransferTo(member)) {
                 tenure.offeredTo(member);
                 handover = Handover.planned(

@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.DepotStatus.Alert;
 import dev.hopmail.core.call.SiteAnswer;
+import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.log.MembershipGoal;
 import dev.hopmail.core.log.ReplicatedLog;
@@ -48,6 +49,8 @@ public final class SiteFence {
                 context.topology().map().version(),
                 Objects.requireNonNull(context.topology().group(context.group()))
                         .moving(),
+                Layout.leavesHeadroom(context.topology().serversWithDepots())
+                        && !context.topology().district(context.group()).isEmpty(),
                 new SiteRule(
                         sites.byServer(),
                         followed.alone().isEmpty() ? null : followed.latest(),

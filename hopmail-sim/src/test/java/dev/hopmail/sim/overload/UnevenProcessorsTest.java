@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -64,6 +65,35 @@ final class UnevenProcessorsTest {
         assertThat(fleet.depotsLed()).doesNotContainKey(slow);
         assertThat(districts()).isEqualTo(districts);
         assertThat(fleet.traffic.worst(all, 17, 28)).isLessThan(5_000);
+    }
+
+    /** Its other members are as slow, or lead a depot of their own. */
+    @Test
+    void aDepotThatIsBehindIsCopiedToAnIdleServerAndGoesThereInOneStep() {
+        // Bytes cost little here, or one piece of the copy would silence the leader.
+        fleet = new Fleet(SERVERS, 0, 2 * SERVERS, 0, new Capacity(700 * World.MICRO, 10));
+        load(30);
+        fleet.start();
+        SimServer slow = leader();
+        Set<SimServer> leaders = fleet.depotsLed().keySet();
+        List<String> members = fleet.cluster.topology().members(depot());
+        fleet.cluster.servers().stream()
+                .filter(server -> members.contains(server.machine().name()) && !leaders.contains(server))
+                .forEach(server -> server.machine().slowProcessor(1, 4));
+        fleet.runTo(10);
+        slow.machine().slowProcessor(3.5, 3);
+        Set<SimServer> successors = new HashSet<>();
+        for (int tenth = 0; tenth < 120; tenth++) {
+            fleet.world.runFor(100 * World.MILLI);
+            fleet.cluster
+                    .leadingServer(depot())
+                    .filter(server -> server != slow)
+                    .ifPresent(successors::add);
+        }
+
+        assertThat(successors)
+                .hasSize(1)
+                .noneMatch(server -> members.contains(server.machine().name()));
     }
 
     @Test

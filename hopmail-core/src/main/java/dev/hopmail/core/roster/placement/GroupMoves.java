@@ -333,7 +333,8 @@ final class GroupMoves {
         return group.movingTo(List.copyOf(members));
     }
 
-    /** Nothing happens unless the group's other members are well, since only then can it spare a vote during the move. */
+    /** Nothing happens unless the group's other members are well, since only then can it spare a vote during the move.
+     * A depot that is behind is spared a copy, unless its leader is what it must get away from. */
     private Optional<Step> replace(
             Group group, String old, int place, Predicate<String> wanted, String action, String why) {
         List<String> others =
@@ -343,7 +344,7 @@ final class GroupMoves {
                         .allMatch(other ->
                                 standings.up(other) && !standings.server(other).lagging())
                 || (group.moving() && !(weak && group.joining().equals(List.of(old))))
-                || (!weak && behind(group))) {
+                || (!weak && behind(group) && !(standings.large && place == 0))) {
             return Optional.empty();
         }
         // The newcomer is owed the lead that the old member was.
