@@ -99,6 +99,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Relays between leaders](relays.md) |
 | | [Where the grid's time goes](where-time-goes.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
+| | [How few servers carry the fleet](fewest-servers.md) |
 | | [Sharing an overload](sharing-overload.md) |
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |

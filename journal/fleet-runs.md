@@ -160,3 +160,44 @@ By the 93rd second, when the logs were copied, leaders had left a server for slo
 `hopmail status` found all 200 servers up.
 
 So the manual's sizing does not carry the grid on these machines. A next run should have quieter or more servers, or fewer packets between them. Before that, the simulator should give a depot a minute's backlog among 200 servers whose lines limit packets, and not bytes.
+
+## The manual's figures until 0.6.0
+
+Servers had 4 cores, and hosts had processes of their own on machines of 8. Times are in ms, and bold misses its bound.
+
+### 5,000 hosts
+
+`fleet.toml` has 200,000 agents and 400,000 messages a second, with crashes, hot agents, a drain and a WAN. It ran on 80 servers and 60 hosts' machines, and 168 million messages were checked.
+That was before the last changes to how slow servers are judged.
+
+| | Bound | Measured |
+|---|---|---|
+| Bare round trip: p50, p99 | | 5.7, 73 |
+| Flat network: p99, p99.9 | 25, 100 | **394**, **1,257** |
+| Mail to hot agents: p99 | 50 | **967** |
+| Hops completed: all, hot agents' | 0.95 | 0.973, **0.79** |
+| Recovery from a host's kill | 1,000 | 390 |
+| Recovery from a host's blackout | 3,000 | 1,615 |
+| Recovery from a server's kill | | 856 |
+| Drain of 1,000 hosts | 5,000 | **6,144** |
+| WAN: p99, p99.9 | 100, 500 | **321**, **655** |
+| WAN: recovery | 5,000 | 1,693 |
+
+### A quarter of the grid
+
+`grid-quarter.toml` has 5,000 hosts, 500,000 agents and 250,000 messages a second. It ran at `51119349` on 50 servers and 40 hosts' machines, and 75 million messages were checked.
+
+| | Bound | Measured |
+|---|---|---|
+| Bare round trip: p50, p99 | | 3.4, 23 |
+| Calm: p99.9 | 200 | **392** |
+| Hops completed | 0.95 | 0.997 |
+| A leader's kill: recovery, p99.9 | 1,000, 500 | 683, 309 |
+| Drain of 250 hosts | 5,000 | 2,451 |
+| A region's blackout: recovery | 10,000 | 8,765 |
+| Bystanders of the drain and the blackout: p99.9 | 500 | **551** |
+| At the end: p99.9 | 200 | **228** |
+| The whole run: p50, p99, p99.9 | | 41, 242, 3,416 |
+
+Once two slow servers had given up the lead, about half of the calm minute's late messages were handled on one starved hosts' machine.
+

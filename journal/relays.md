@@ -52,7 +52,7 @@ The five checks also held with relays through two pauses, a kill of two servers 
 
 Sealing and opening a frame of 200 bytes take 1 µs together in a warm loop, and leave 2.8 KB of garbage.
 
-**Relays are off by default.** Nothing above shows what one more crossing and one more server's stalls do to the tail on real machines.
+**Relays are off by default.** [On the grid](where-time-goes.md#each-setting-by-itself) they saved a leader 0.04 of a core and the median 7 ms, and cost the fleet 6% more CPU.
 
 ## The rest of the mesh
 

@@ -71,3 +71,80 @@ Servers took 160 µs a message, which is 4.7 times the roofline, and the tunnel 
 2. Do [relays](relays.md) pay? They need 64 servers, and their gain is in packets, which cost little on one machine.
 
 Sets of machines differ more than any change does. So the load goes on for 140 s after the file's end, and `experiments/fleet/switches.patch` changes one setting every 20 s.
+
+## The second table
+
+On `362398ec` with that patch, once, on other machines that were about as noisy. All five checks held for 440 million messages, at 999,646 a second. The driver had half of its cores withheld.
+
+| The calm minute, ms | Typical (p40 to p60) | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|
+| **The limit**, at p50, p99 and p99.9 | 27 | 113 | 205 |
+| **Measured**, at the same | 110 | 2,521 | 9,486 |
+| Mean wait of the sender to run, with any hop | 1 | 3,903 | 10,362 |
+| Its turn commits | 36 | 160 | 157 |
+| Delivery, with any hop of the receiver | 48 | 1,415 | 1,113 |
+| The receiver's turn commits | 25 | 91 | 49 |
+
+The calm tail fell by more than half, but is still 46 times the limit. After the blackout it was **worse** than in the first table: the last window's p99.9 was 47.7 s against 9.4.
+
+| Phase, s | Bound | Half done | 90% | The last |
+|---|---|---|---|---|
+| Agents answer the bench after their leader is killed | 1 | 7.5 | 8.0 | 8.7 |
+| Agents leave 1,000 drained hosts | 5 | 2.0 | 3.0 | 6.8 |
+| Agents answer the bench after a region's blackout | 10 | 33.6 | 37.2 | 45.0 |
+| The dark region's senders run again | | 4 | 8 | Not recorded |
+| The same in the first table | | 8 | 11 | Not recorded |
+
+The first and third rows mostly time the driver. The killed leader was replaced in 0.24 s, and its successor's late messages ended within 2 s. The blackout's 411,000 probes kept the driver's clients busy for 35 s,
+although they now repeat less. That was not profiled. The last two rows count late messages whose senders arrived somewhere first, by the second in which they fell due.
+
+| In the calm minute | A leader's machine (154) | A hosts' machine (100) |
+|---|---|---|
+| Cores computing, outside the kernel | 0.95 | 0.55 |
+| Cores in the kernel, mostly sending | 1.15 | 0.93 |
+| Cores withheld by the hypervisor | 0.40 | 0.61 |
+| Cores idle | 1.50 | 1.91 |
+| Its busiest thread computes, is in the kernel, and waits for a core | 36%, 9%, 17% | 23%, 11%, 13% |
+| The disk has work | 24% | 0% |
+| TCP segments a second | 21,800 | 15,300 |
+
+| Where messages of over 250 ms lost most of their time | Leaders in calm | Their share | Leaders from 240 s on | Their share |
+|---|---|---|---|---|
+| A slower machine: over a core withheld | 6 | 22% | 13 | 66% |
+| Half a core to one withheld | 28 | 27% | 25 | 18% |
+| More work: two depots on one server | 3 | 20% | 1 | 1% |
+| A leader of under 8 s | 5 | 17% | 1 | 1% |
+| A fit machine, waiting for others | 95 | 12% | 100 | 12% |
+
+### Each setting by itself
+
+Each row is 15 s of the same cluster, in the order in which they ran. The figures are means over leaders' machines, and over each second's percentiles.
+A few depots were working off the blackout's backlog throughout, so the tail fell from row to row whatever the setting, and says nothing.
+
+| Setting | Busy cores | Segments with servers | With hosts | p50, ms | p90 | Busy cores, over all 200 servers |
+|---|---|---|---|---|---|---|
+| Relays, 8 ms | 2.13 | 9,281 | 11,007 | 101 | 264 | 1.93 |
+| **The default** | 2.17 | 12,876 | 11,254 | 109 | 256 | 1.81 |
+| No stretch | 2.25 | 14,437 | 12,163 | 96 | 253 | 1.88 |
+| Relays, 14 ms, and hosts' gaps doubled | 1.99 | 9,205 | 8,954 | 111 | 228 | 1.82 |
+| Relays, 8 ms | 2.12 | 9,626 | 11,231 | 92 | 223 | 1.92 |
+| Address books not consulted | 2.17 | 13,498 | 11,164 | 104 | 228 | 1.81 |
+| **The default** | 2.14 | 13,183 | 10,937 | 98 | 207 | 1.79 |
+
+- **Relays stay off.** They took 28% of a leader's segments with servers, where the simulator took 72% of its trunks' packets. That saved a leader 0.04 of a core and the median 7 ms, and cost the fleet 6% more CPU.
+  Pairs fell back on their direct trunks 170,000 times in those 60 s.
+- **The stretch** saved 9% of segments and 0.09 of a core, for about 7 ms at the median. Its gain in the tail could not be seen here.
+- **Address books** cut second legs from 9.3% of mail in the first table to 2.6%, with 20 s of them switched off. That saves about 4% of segments with servers.
+
+### Why the last were last
+
+The logs showed two faults of placement, which `UnevenProcessorsTest` now has. Both are fixed, and **the grid has not run since.**
+
+1. **No member moved while its depot was behind.** Depot 139 stayed for three minutes on a server with two cores withheld, and its mail waited for up to 114 s. It moved 0.2 s after it had caught up.
+2. **A leader that was to leave gave the lead at once to another old member,** and not to the newcomer that was to follow it. That member often led a depot already, and kept both for half a minute. One server led three.
+
+## What stands in the way
+
+- **A leader needs about 2.2 cores, and the tunnel takes over half of them.** A machine with one core withheld cannot lead, and a sixth of the machines were like that at any time. With 140 depots on 200 servers, and 160 in the blackout, placement has almost no slack.
+- **Which machines are slow changes within minutes.** Withheld time correlates at 0.8 with that of 20 s before, and at 0.4 with that of three minutes before. It also rises once a machine leads. Placement takes about ten seconds to notice. One depot in 140 that is behind for a seventh of the time already sets the p99.9.
+- **The typical message spends about 45 ms in gaps,** which is the price of halving its packets. So it cannot come within twice the floor's 27 ms while packets cost 60 µs each.

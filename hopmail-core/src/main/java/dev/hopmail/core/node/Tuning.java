@@ -15,8 +15,9 @@ package dev.hopmail.core.node;
  * @param gatherMillis the most that a message waits, on all its links together, to share packets
  * @param gatherPackets how many packets of mail a leader sends each second, to its hosts and again to other groups, before any waits
  * @param addressDepots from how many depots on they ask each other who lives there, or 0 for never
- * @param relayMillis the gap between packets on links to relays, or 0 to use no relays. They save a large, busy cluster's leaders most
- *     of their trunks' packets, but put one more server's stalls in each message's way: see journal/relays.md
+ * @param relayMillis the gap between packets on links to relays, or 0 to use no relays. On the grid they took 28% off a leader's
+ *     packets with servers and 7 ms off the median, but cost 6% more CPU in all. So they are off, and suit a cluster of
+ *     a hundred depots whose leaders are short of packets and whose other servers are quick: see journal/relays.md
  * @param relayServers from how many servers on relays are used
  */
 public record Tuning(
