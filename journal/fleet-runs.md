@@ -92,7 +92,7 @@ takes about 600 core-hours. Does anything in the product or the bench break at t
 
 A quarter of it has the same load on each machine, and enough servers to include slow ones. So this is `grid-quarter.toml`, on 50 servers of 4 cores and 40 hosts' machines of 8.
 
-It ran once, at `51119349`. The five checks held over 75 million messages, at the full rate. [The manual](../docs/measurements/fleet.md#a-quarter-of-the-grid) has its figures. Starting took 102 s
+It ran once, at `51119349`. The five checks held over 75 million messages, at the full rate. [The manual](#a-quarter-of-the-grid) has its figures. Starting took 102 s
 with the start caches, creating 500,000 agents 6 s, and reading and checking 5 s.
 
 Six bounds held, and three on p99.9 were missed. These machines were quieter, with a bare p99 of 23 ms, so the run does not isolate the changes. But no server collapsed as a leader, and nine
