@@ -9,4 +9,4 @@
 | **A server that has been given the authority** | Chosen, and off until an operator copies the folder. Servers are trusted already. The price is that a stolen key outlasts its server's revocation |
 
 None of the others was built. The due time comes from the certificate's random serial number, so it needs no state and survives restarts.
-A server's map may lack a revocation, so the roster confirms its version for each request (`RenewalTest`). The key and the certificate are two files, so both are first written to a third, which the next start finishes.
+A server's map may lack a revocation, so the roster confirms its version for each request (`HostRenewalTest`). The key and the certificate are two files, so both are first written to a third, which the next start finishes.

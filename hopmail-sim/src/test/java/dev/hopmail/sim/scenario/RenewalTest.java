@@ -1,71 +1,71 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Effect;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Link;
-import dev.hopmail.core.roster.protocol.RosterAnswer;
-import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.core.roster.protocol.SupervisorCaller;
-import dev.hopmail.core.roster.protocol.SupervisorRequest;
-import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.SimNode;
-import java.time.Duration;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who gets a certificate signed. A simulated issuer signs whatever reaches it. */
-final class RenewalTest {
-    private final Rig rig = new Rig();
-    private final SimServer leader = rig.leaderOf(ClusterMap.ROSTER);
-    private final SimServer other = rig.cluster.servers().stream()
-            .filter(server -> server != leader)
-            .findAny()
-            .orElseThrow();
+/** Links end with the certificates that opened them. */
+class RenewalTest {
+    private final Substations grid = new Substations(1, 2);
+    private final SimMachine host = grid.cluster.host("host-1").machine();
 
-    private boolean renews(Identity.Role role, String name) {
-        SimNode node = rig.cluster
-                .addClientMachine()
-                .boot(rig.network, new Identity(role, name))
-                .newNode(Link.SUPERVISOR);
-        SupervisorCaller caller = new SupervisorCaller(
-                node,
-                List.of(rig.cluster.founding().server(other.machine().name()).address()));
-        node.run(caller);
-        return rig.await(caller.call(new SupervisorRequest.Renew(new byte[] {1}), Duration.ofSeconds(10))
-                .handle((answer, _) -> answer instanceof RosterAnswer.Renewed));
+    private static void expire(SimMachine machine) {
+        Objects.requireNonNull(machine.process()).expireLinks();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHostKeepsItsAgentsAndTheirCommands(boolean allAtOnce) {
+        List<String> arrivals = new ArrayList<>();
+        grid.on("arrival", turn -> arrivals.add(turn.host()));
+        grid.cluster.network().lengthen(host, 30 * World.MILLI);
+        grid.answerNanos = 4 * World.SECOND;
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        grid.awaitAttempt();
+
+        (allAtOnce ? grid.cluster.machines() : List.of(host)).forEach(RenewalTest::expire);
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "close")));
+        grid.runSeconds(15);
+
+        assertThat(arrivals).isEmpty();
+        assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
+        assertThat(grid.operated).containsExactly("open@host-1", "close@host-1");
     }
 
     @Test
-    void onlyAHostOfTheClusterDoesAndNotOverAndOver() {
-        rig.runSeconds(2);
+    void aRenewedServerIsNotReportedDown() {
+        grid.runSeconds(5);
+        expire(grid.cluster.servers().stream()
+                .filter(server -> !grid.cluster
+                        .leadingServer(ClusterMap.ROSTER)
+                        .orElseThrow()
+                        .equals(server))
+                .findFirst()
+                .orElseThrow()
+                .machine());
+        grid.runSeconds(10);
 
-        assertThat(renews(Identity.Role.HOST, "host-1")).isTrue();
-        assertThat(renews(Identity.Role.HOST, "host-1")).isFalse();
-        assertThat(renews(Identity.Role.HOST, "join-1")).isFalse();
-        assertThat(renews(Identity.Role.SEND, "host-2")).isFalse();
+        assertThat(grid.await(grid.client.events()))
+                .noneMatch(event -> event.kind().equals("server-down"));
     }
 
     @Test
-    void aRevokedHostDoesNotEvenAtAServerThatHasNotHeard() {
-        rig.runSeconds(2);
-        Runnable mend = rig.network.partition(
-                List.of(other.machine()),
-                rig.cluster.servers().stream()
-                        .filter(server -> server != other)
-                        .map(SimServer::machine)
-                        .toList(),
-                true);
-        var _ = rig.client.call(
-                ClusterMap.ROSTER,
-                new RosterRequest.Revoke(ClusterMap.revocationOf(new Identity(Identity.Role.HOST, "host-1"))));
-        rig.runSeconds(5);
+    void aHostThatDoesNotDialAgainIsDeclaredDown() {
+        expire(host);
+        host.cutPower();
+        grid.runSeconds(5);
 
-        assertThat(renews(Identity.Role.HOST, "host-1")).isFalse();
-        mend.run();
-        rig.runSeconds(6);
-        assertThat(renews(Identity.Role.HOST, "host-1")).isFalse();
-        assertThat(renews(Identity.Role.HOST, "host-2")).isTrue();
+        assertThat(grid.host()).isNotEqualTo("host-1");
     }
 }
