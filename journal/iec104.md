@@ -12,7 +12,9 @@
 | When to acknowledge | Once the events are synced, in order, also in commands' frames | The station is the only other copy |
 | A full spool | Acknowledge all the same | Otherwise the station hangs up after `t1`, and takes no commands. The agent gets a gap |
 | A message that cannot be read | Log it, and acknowledge it | After a hang-up the station would send it again for ever |
-| Two equal events on one connection | Both count | Stations repeat only after a reconnection, so it shows a coarse clock |
+| Two equal events on one connection | Both count, unless the second follows at once with another cause | Stations repeat only after a reconnection, so it shows a coarse clock. But one change may be reported as a command's result and as spontaneous |
+| A position whose time is from before the connection | Interrogate, and then judge | A buffered event had confirmed a jammed switch. To ignore such reports would fail every command at a station whose clock is behind |
+| A termination that does not mirror the execute | Passed over | It may be an earlier command's |
 
 ## How it is checked
 
@@ -20,7 +22,7 @@
 |---|---|
 | Each kind of frame that the connector sends is read as meant | tshark, in `Iec104Test` |
 | Interrogation, single commands, set-points and timed events, with code from elsewhere | `NeoScadaTest` |
-| Sixteen sequences of answers, and 20,000 mutated frames | `WireTest` |
+| Twenty sequences of answers, and 20,000 mutated frames | `WireTest` |
 | A kill or a cut at each step, against what the station did | `iec104-outlasts-kills`, whose station is in Python |
 
 No real station was tried. A wrong guess: NeoSCADA's outstation was expected to drop the select bit from its answer. It mirrors the bit, and still takes the select for an execute.

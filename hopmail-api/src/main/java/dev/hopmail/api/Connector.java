@@ -73,6 +73,9 @@ public interface Connector {
         default Spool spool(String name) {
             throw new UnsupportedOperationException("this inlet has no spool");
         }
+
+        /** Says whether the connector has a connection to that device. While it has none, its host has an alert. */
+        default void reachable(String device, boolean now) {}
     }
 
     /** Room in a host's heap for the value of one read. */

@@ -63,7 +63,7 @@ public final class Iec104 implements Connector {
     @Override
     public void start(Inlet inlet) {
         Spool spool = inlet.spool(station.name());
-        line = new Line(station.createAs().isEmpty() ? spool : spool.creating(station.createAs()));
+        line = new Line(station.createAs().isEmpty() ? spool : spool.creating(station.createAs()), inlet);
     }
 
     @Override
@@ -119,17 +119,20 @@ public final class Iec104 implements Connector {
                         1, new DefaultThreadFactory("iec104", true), NioIoHandler.newFactory())
                 .next();
         private final Spool spool;
+        private final Inlet inlet;
         private final Queue<Operation> operations = new ArrayDeque<>();
         private @Nullable Master master;
         private @Nullable Session session;
         private String trouble = "";
         private long pauseMillis = FIRST_PAUSE_MILLIS;
         private int dials;
+        private boolean reachable = true;
         private boolean closed;
 
         private record Target(InetAddress address, @Nullable SslContext tls) {}
 
-        Line(Spool spool) {
+        Line(Spool spool, Inlet inlet) {
+            this.inlet = inlet;
             this.spool = spool;
             loop.execute(this::dial);
             var _ = loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -191,13 +194,25 @@ public final class Iec104 implements Connector {
             }
             trouble = reason;
             if (!closed) {
+                // A connection that is made again at the first try is worth no alert.
+                if (pauseMillis > FIRST_PAUSE_MILLIS) {
+                    report(false);
+                }
                 var _ = loop.schedule(this::dial, pauseMillis, TimeUnit.MILLISECONDS);
                 pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
             }
         }
 
+        private void report(boolean now) {
+            if (reachable != now) {
+                reachable = now;
+                inlet.reachable(station.name(), now);
+            }
+        }
+
         private void tick() {
             if (master != null && master.ready()) {
+                report(true);
                 pauseMillis = FIRST_PAUSE_MILLIS;
                 trouble = "";
             }

@@ -119,6 +119,9 @@ final class Master implements Session.Listener {
         if (live == null) {
             return;
         }
+        if (!operations.isEmpty() && operations.element().review(reports)) {
+            interrogation = Interrogation.DUE;
+        }
         if (interrogation == Interrogation.DUE && live.canSend()) {
             interrogation = Interrogation.RUNNING;
             progressNanos = System.nanoTime();
@@ -126,7 +129,6 @@ final class Master implements Session.Listener {
                     Asdu.INTERROGATION, Asdu.ACTIVATION, station.commonAddress(), 0, new byte[] {Asdu.WHOLE_STATION}));
         }
         for (Operation current = operations.peek(); current != null; current = operations.peek()) {
-            current.review(reports.values);
             if (ready() && !current.result.isDone()) {
                 current.proceed(live);
             }

@@ -3,7 +3,6 @@ package dev.hopmail.connectors.iec104;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.PointValue;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,7 @@ final class Operation {
     private final double value;
     private Phase phase = Phase.WAITING;
     private long sinceNanos = System.nanoTime();
+    private boolean interrogated;
 
     /** Throws {@link IllegalArgumentException} for a command that its point cannot take. */
     Operation(Station station, Station.Point point, Station.Control control, Connector.Command command) {
@@ -93,8 +93,11 @@ final class Operation {
         Asdu.Item item = answer.items().getFirst();
         if (answer.type() != type() || item.address() != control.address() || answer.test()) {
             return null;
-        } else if (answer.cause() == Asdu.TERMINATION) {
-            terminated(answer.negative());
+        }
+        boolean sameValue = control.type().valueIn(item.element())
+                == control.type().valueIn(control.type().element(value, 0, false));
+        if (answer.cause() == Asdu.TERMINATION) {
+            terminated(answer.negative(), sameValue && !control.type().selects(item.element()));
             return null;
         }
         String refusal = answer.refusal();
@@ -104,8 +107,6 @@ final class Operation {
         }
         boolean selecting = phase == Phase.SELECTING;
         boolean sameStep = control.type().selects(item.element()) == selecting;
-        boolean sameValue = control.type().valueIn(item.element())
-                == control.type().valueIn(control.type().element(value, 0, false));
         if (refusal != null && (selecting || (sameStep && sameValue))) {
             result.complete(new Connector.Result(
                     false, station.name() + " refused the " + (selecting ? "select" : "execute") + ": " + refusal));
@@ -121,23 +122,32 @@ final class Operation {
         return null;
     }
 
-    private void terminated(boolean negative) {
+    /** One that does not mirror the execute may be an earlier command's. */
+    private void terminated(boolean negative, boolean mirrors) {
         if (phase == Phase.ACCEPTED && negative) {
             fail("it accepted the command, and then reported a failure");
-        } else if (phase == Phase.ACCEPTED) {
+        } else if (phase == Phase.ACCEPTED && mirrors) {
             phase = Phase.TERMINATED;
         }
     }
 
-    /** Confirms the command if all that it needs has come. {@code values} has each point's latest report, by name. */
-    void review(Map<String, PointValue> values) {
-        PointValue position = values.get(point.name());
-        boolean inPlace = point.status() == 0
-                || !control.type().switches()
-                || (position != null && (value == 1 ? position.on() : position.off()));
-        if (inPlace && (phase == Phase.TERMINATED || (phase == Phase.ACCEPTED && !control.terminates()))) {
-            result.complete(new Connector.Result(true, ""));
+    /** Confirms the command if all that it needs has come. Gives whether the station must first be interrogated. */
+    boolean review(Reports reports) {
+        if (phase != Phase.TERMINATED && (phase != Phase.ACCEPTED || control.terminates())) {
+            return false;
         }
+        if (point.status() != 0 && control.type().switches()) {
+            PointValue position = reports.values.get(point.name());
+            if (position == null || !(value == 1 ? position.on() : position.off())) {
+                return false;
+            } else if (reports.mayBeBuffered(position)) {
+                boolean first = !interrogated;
+                interrogated = true;
+                return first;
+            }
+        }
+        result.complete(new Connector.Result(true, ""));
+        return false;
     }
 
     /** What it has waited for in vain. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,6 +25,10 @@ final class Reports {
     private final Spool spool;
     private final Map<Integer, Station.Point> byAddress = new HashMap<>();
     private final SequencedSet<PointValue> recent = new LinkedHashSet<>();
+    /** The cause of each point's latest report. */
+    private final Map<String, Integer> causes = new HashMap<>();
+
+    private final Instant begun = Instant.now();
 
     Reports(Station station, Spool spool) {
         this.station = station;
@@ -31,6 +36,11 @@ final class Reports {
         station.points().stream()
                 .filter(point -> point.status() != 0)
                 .forEach(point -> byAddress.put(point.status(), point));
+    }
+
+    /** Whether it may be an old event, which the station kept while it had no connection. Or else a clock is wrong. */
+    boolean mayBeBuffered(PointValue report) {
+        return !report.interrogated() && report.time() != null && report.time().isBefore(begun);
     }
 
     /** Completes once the station may forget them. */
@@ -44,20 +54,23 @@ final class Reports {
             }
             PointValue now = type.read(point.name(), asdu, item.element(), station.zone());
             PointValue before = values.put(point.name(), now);
+            // Some stations report one change both as a command's result and as a spontaneous event.
+            boolean echo = !Objects.equals(causes.put(point.name(), asdu.cause()), asdu.cause()) && now.equals(before);
             boolean changed = before == null
                     || before.value() != now.value()
                     || !before.flaws().equals(now.flaws());
             if (!point.agent().isEmpty() && (!cyclic || changed)) {
-                spooled.add(spool(point.agent(), now).exceptionallyCompose(Reports::unlessReported));
+                spooled.add(spool(point.agent(), now, echo).exceptionallyCompose(Reports::unlessReported));
             }
         }
         return CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> spool(String agent, PointValue event) {
+    private CompletableFuture<Void> spool(String agent, PointValue event, boolean echo) {
         Instant time = event.time();
-        // A station repeats events only on a new connection. On this one, an equal event shows a coarse clock.
-        boolean mayBeRepeat = time != null && !event.interrogated() && recent.add(event);
+        // Otherwise a station repeats events only on a new connection. On this one, an equal event shows a coarse
+        // clock.
+        boolean mayBeRepeat = time != null && !event.interrogated() && (recent.add(event) || echo);
         if (recent.size() > RECENT) {
             recent.removeFirst();
         }

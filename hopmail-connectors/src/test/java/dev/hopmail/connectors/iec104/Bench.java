@@ -30,6 +30,7 @@ final class Bench implements Connector.Inlet, Spool, AutoCloseable {
 
     final Connector connector;
     final BlockingQueue<PointValue> events = new LinkedBlockingQueue<>();
+    final BlockingQueue<Boolean> reachable = new LinkedBlockingQueue<>();
     /** Those that were given to {@link #appendOnce}. */
     final List<Object> unique = new CopyOnWriteArrayList<>();
 
@@ -107,6 +108,11 @@ final class Bench implements Connector.Inlet, Spool, AutoCloseable {
     @Override
     public Source source(String name) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void reachable(String device, boolean now) {
+        reachable.add(now);
     }
 
     @Override

@@ -43,6 +43,7 @@ final class NeoScadaTest implements ServerModule {
     private static final Instant TIME = Instant.parse("2026-03-04T05:06:07.089Z");
 
     private final List<String> executed = new CopyOnWriteArrayList<>();
+    private volatile boolean closed;
 
     @Override
     public void initializeServer(Server server, MessageManager manager) {
@@ -81,7 +82,7 @@ final class NeoScadaTest implements ServerModule {
                         SinglePointInformationSequence.create(
                                 new InformationObjectAddress(1001),
                                 header(StandardCause.STATION_REQUEST),
-                                List.of(value(true), value(false))),
+                                List.of(value(true), value(closed))),
                         ask.mirror(StandardCause.ACTIVATION_TERMINATION));
             // It calls every command an execute, and gives the select bit as the top of the qualifier.
             case SingleCommand command
@@ -91,6 +92,7 @@ final class NeoScadaTest implements ServerModule {
             }
             case SingleCommand command -> {
                 executed.add("single " + command.getState());
+                closed = command.getState();
                 yield List.of(
                         command.mirror(StandardCause.ACTIVATION_CONFIRM, true),
                         SinglePointInformationTimeSingle.create(

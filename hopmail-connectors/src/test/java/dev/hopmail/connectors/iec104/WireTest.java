@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,14 +35,20 @@ final class WireTest {
     private static final class Script implements AutoCloseable {
         private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
         private final Bench bench;
-        private final Socket socket;
+        private Socket socket;
         private int sent;
         private int received;
         private int tests;
 
         Script(String settings) throws IOException, InterruptedException {
             bench = new Bench(listener.getLocalPort(), settings);
+            connect();
+        }
+
+        void connect() throws IOException, InterruptedException {
             socket = listener.accept();
+            sent = 0;
+            received = 0;
             assertThat(frame()).isEqualTo("07000000");
             write("0b000000");
             assertThat(request()).isEqualTo("64010600010000000014");
@@ -100,6 +107,9 @@ final class WireTest {
             case "other-point" -> "2e010700 0100 020000 01";
             case "other-station" -> "2e010700 0200 010000 01";
             case "ended" -> "2e010a00 0100 010000 01";
+            case "other-ended" -> "2e010a00 0100 010000 02";
+            case "select-ended" -> "2e010a00 0100 010000 81";
+            case "open-in-2020" -> "1f010300 0100 e90300 01 0000000001 0114";
             case "failed" -> "2e014a00 0100 010000 01";
             case "open" -> "03010b00 0100 e90300 01";
             case "travelling" -> "03010b00 0100 e90300 00";
@@ -125,6 +135,8 @@ final class WireTest {
         "selected accepted travelling ended, UNCERTAIN",
         "selected accepted open-invalid ended, UNCERTAIN",
         "selected accepted open failed, UNCERTAIN",
+        "selected accepted open other-ended, UNCERTAIN",
+        "selected accepted open select-ended, UNCERTAIN",
         "selected accepted travelling open ended, CONFIRMED",
         "selected accepted ended open, CONFIRMED"
     })
@@ -150,6 +162,59 @@ final class WireTest {
 
             assertThat(Bench.outcome(attempt)).startsWith(outcome);
             assertThat(station.rest()).isEmpty();
+        }
+    }
+
+    /** It may be from the station's buffer, or the station's clock may be wrong. */
+    @ParameterizedTest
+    @CsvSource({"01, CONFIRMED", "02, UNCERTAIN"})
+    void aPositionFromBeforeTheConnectionConfirmsOnlyIfAnInterrogationAgrees(String position, String outcome)
+            throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            var attempt = station.bench.connector.perform(Bench.command("s1", false, () -> false));
+            station.request();
+            station.say(answer("selected"));
+            station.request();
+            for (String step : List.of("accepted", "ended", "open-in-2020")) {
+                station.say(answer(step));
+            }
+            station.bench.nextChange();
+            station.bench
+                    .connector
+                    .read(Bench.command("s1", "", () -> false))
+                    .handle((_, _) -> true)
+                    .join();
+            assertThat(attempt).isNotDone();
+
+            assertThat(station.request()).isEqualTo("64010600010000000014");
+            station.say("03011400 0100 e90300 " + position);
+            station.sent++;
+            station.say(answer("open"));
+            assertThat(Bench.outcome(attempt)).startsWith(outcome);
+        }
+    }
+
+    @Test
+    void aChangeThatIsReportedForTwoCausesIsOneEvent() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say("1f010b00 0100 e90300 01 0000000001 0114");
+            station.say(answer("open-in-2020"));
+            PointValue change = station.bench.nextChange();
+            station.bench.nextChange();
+
+            assertThat(station.bench.unique).containsExactly(change, change);
+        }
+    }
+
+    @Test
+    void aStationThatStaysAwayIsReportedUntilItIsBack() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.socket.close();
+            station.listener.accept().close();
+            assertThat(station.bench.reachable.poll(60, TimeUnit.SECONDS)).isFalse();
+
+            station.connect();
+            assertThat(station.bench.reachable.take()).isTrue();
         }
     }
 
