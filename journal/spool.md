@@ -18,6 +18,15 @@ These choices were made by reasoning about the faults below, and checked by `Spo
 | A lost folder | Always tell the agent | Every agent's first message would be a gap |
 | | **A notice that the depot delivers only after a jump** | An agent that has never had the source may join anywhere, so it sees no jump. The rule is deterministic, and a replay is a duplicate |
 
-A crash between the sync and the acknowledgment makes the device repeat an event, which would get a new number. `appendOnce` compares time and content with the last 256. Those digests count only once their events are synced, or a repeat could be left out for an event that the crash had lost.
+A second reader found four losses that gave no gap or took sound events with them, and saw each fail in `SpoolTest`:
+
+| Loss | Now |
+|---|---|
+| The oldest or newest segments were deleted | The marker names both. That costs a small synced write for each segment that is begun or deleted |
+| The open segment was deleted, so later events were read at the wrong offset | A short read starts again from the file's beginning, and ends that segment |
+| A read-only disk, where the marker cannot be deleted | The notice is sent from memory. To withhold the acknowledgment would stop the station's commands |
+| A restore | The marker has the era |
+
+A crash between the sync and the acknowledgment makes the device repeat an event, which would get a new number. `appendOnce` compares time and content with the last 1,024. The first choice, 256, was too few: an IEC 104 station repeats up to 12 frames of 22 events. Those digests count only once their events are synced, or a repeat could be left out for an event that the crash had lost.
 
 A backlog goes 2 KiB at a time, for the reason in [thin lines](thin-lines.md). That bounds a host to about 20 small events for each round trip and commit.

@@ -16,7 +16,7 @@ public interface Spool {
     CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event);
 
     /**
-     * The same, but an event that equals one of that agent's last 256 in time and content is taken for a repeat, and left out.
+     * The same, but an event that equals one of that agent's last 1,024 in time and content is taken for a repeat, and left out.
      * A device repeats events whose acknowledgment it has not had, as when its host crashes.
      */
     CompletableFuture<Void> appendOnce(String agent, Instant time, Object event);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,7 @@ final class DepotLinks {
     private final List<Line> lines = new ArrayList<>();
     private Consumer<District> onDistrict = _ -> {};
     private LongSupplier eventsLost = () -> 0;
+    private Supplier<String> unreachable = () -> "";
     private @Nullable District district;
     private @Nullable Link seed;
     private @Nullable Link uplink;
@@ -130,8 +132,9 @@ final class DepotLinks {
         askSeed();
     }
 
-    void reportLosses(LongSupplier lost) {
+    void reportDevices(LongSupplier lost, Supplier<String> outOfReach) {
         eventsLost = lost;
+        unreachable = outOfReach;
     }
 
     void meter() {
@@ -399,6 +402,7 @@ final class DepotLinks {
 
     private HostFrame.Beat beatFor(District known, Line line, long timersHeldMicros, boolean wantsTime) {
         long asked = uplink != null && uplink.equals(line.link) ? renewal.getAsLong() : 0;
+        boolean tellsOfDevices = line.link != null && Feature.EVENT_SPOOL.existsAt(line.link.level());
         return new HostFrame.Beat(
                 env.micros(),
                 known.version(),
@@ -412,7 +416,8 @@ final class DepotLinks {
                 seen.of(era(), line.depot),
                 line.restBeats > 0 && !line.led,
                 line.quiet ? Math.max(0, line.restBeats) : 0,
-                line.link != null && Feature.EVENT_SPOOL.existsAt(line.link.level()) ? eventsLost.getAsLong() : 0);
+                tellsOfDevices ? eventsLost.getAsLong() : 0,
+                tellsOfDevices ? unreachable.get() : "");
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

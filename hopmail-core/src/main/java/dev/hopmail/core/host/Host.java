@@ -124,7 +124,7 @@ public final class Host implements Node {
         this.performer =
                 new Performer(context, endedBoots, confirmations, commandLeases, interlock, readings, this::send);
         this.inlets = new Inlets(env, name, connectors, spool);
-        depotLinks.reportLosses(inlets::eventsLost);
+        depotLinks.reportDevices(inlets::eventsLost, inlets::unreachable);
         this.description = new Description(env, fleet, this::inSession);
     }
 

@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Spool;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -13,6 +14,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.SourceWriters;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
@@ -29,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,7 @@ final class Inlets {
     /** By source, the events that were unsettled when the host stopped. */
     private final Map<String, Long> dropped = new ConcurrentHashMap<>();
 
+    private final Set<String> unreachable = new ConcurrentSkipListSet<>();
     private final Set<String> warned = new HashSet<>();
     private final SourceWriters sources;
     private final EventSpool spool;
@@ -99,6 +103,12 @@ final class Inlets {
                 claim(device, name);
                 return spool.of(device);
             }
+
+            @Override
+            public void reachable(String device, boolean now) {
+                Limits.checkName("a device's", device);
+                var _ = now ? unreachable.remove(device) : unreachable.add(device);
+            }
         }));
     }
 
@@ -113,12 +123,18 @@ final class Inlets {
     void sessionBegan(@Nullable Link link) {
         uplink = link;
         era = era == 0 ? env.eras().own().number() : era;
+        spool.inEra(era);
         List.copyOf(pending.keySet()).forEach(this::expire);
     }
 
     /** As {@link EventSpool#lost}. */
     long eventsLost() {
         return spool.lost();
+    }
+
+    /** Names a few of the devices that their connectors cannot reach. It is empty if there is none. */
+    String unreachable() {
+        return unreachable.isEmpty() ? "" : Names.summary(List.copyOf(unreachable));
     }
 
     private CompletableFuture<Answer> carrySpooled(String agent, AgentRequest.Ingest ingest) {

@@ -106,6 +106,12 @@ public final class EventSpool {
         }
     }
 
+    /** Its host has a session in that era. */
+    public void inEra(long era) {
+        context.usage().era = era;
+        queues.values().forEach(SpoolQueue::checkEra);
+    }
+
     /** From any thread. */
     public Spool of(String device) {
         // Refuses a name that no source could have.

@@ -1,6 +1,7 @@
 package dev.hopmail.core.spool;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one queue. {@code ID.NUMBER.events} are its segments, and {@code ID.head} has its name and the digests of its
- * latest unique events. {@code ID.whole} is deleted when an event is lost, which works on a full disk too.
+ * latest unique events. {@code ID.whole} is deleted when an event is lost, which works on a full disk too. Its lines are the
+ * era, and the names of the oldest and the newest segment that must exist.
  */
 final class QueueFiles {
     static final Pattern FILE = Pattern.compile("([0-9a-f]{32})\\.(?:([0-9]{1,18})\\.events|head|whole)");
-    private static final int RECENT = 256;
+    // A station's usual window holds 264 events, all of which it may repeat.
+    private static final int RECENT = 1_024;
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
 
     /** {@code bytes} counts only what is synced. */
@@ -48,7 +51,13 @@ final class QueueFiles {
 
     private @Nullable QueueName name;
     private long nextNumber;
+    /** Whether the marker may exist. */
     private boolean whole;
+    /** What the marker says, or null if that is in doubt. */
+    private @Nullable String marked;
+    /** That in which its events were last forwarded, or empty. */
+    private String era = "";
+
     private boolean named;
     private boolean recentSaved = true;
 
@@ -72,8 +81,15 @@ final class QueueFiles {
         return whole;
     }
 
-    /** Takes the files that earlier processes left, with their sizes. */
-    CompletableFuture<?> load(Map<String, Long> sizes) {
+    /** Gives whether its events were last forwarded in another era. */
+    boolean enterEra(long number) {
+        String before = era;
+        era = Long.toString(number);
+        return !before.isEmpty() && !before.equals(era);
+    }
+
+    /** Takes the files that earlier processes left, with their sizes. Gives whether nothing is missing. */
+    CompletableFuture<Boolean> load(Map<String, Long> sizes) {
         TreeMap<Long, Segment> found = new TreeMap<>();
         sizes.forEach((file, bytes) -> {
             Matcher parts = FILE.matcher(file);
@@ -84,7 +100,22 @@ final class QueueFiles {
         segments.addAll(found.values());
         nextNumber = found.isEmpty() ? 0 : found.lastKey() + 1;
         boolean contiguous = found.isEmpty() || nextNumber - found.firstKey() == found.size();
-        whole = contiguous && sizes.containsKey(id + SpoolDisk.WHOLE);
+        whole = sizes.containsKey(id + SpoolDisk.WHOLE);
+        return loadHead()
+                .thenCompose(_ -> readOrEmpty(id + SpoolDisk.WHOLE))
+                .thenApplyAsync(
+                        bytes -> {
+                            marked = new String(bytes, StandardCharsets.UTF_8);
+                            List<String> lines = marked.lines().toList();
+                            era = lines.isEmpty() ? "" : lines.getFirst();
+                            return contiguous
+                                    && !lines.isEmpty()
+                                    && lines.stream().skip(1).allMatch(sizes::containsKey);
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<?> loadHead() {
         return readOrEmpty(headFile())
                 .thenComposeAsync(
                         bytes -> {
@@ -104,7 +135,7 @@ final class QueueFiles {
 
     /** Reads back through the segments for the latest unique events. */
     private CompletableFuture<?> recall(List<Segment> unread, int eventsSeen) {
-        if (unread.isEmpty() || recent.size() >= RECENT || eventsSeen >= 16 * RECENT) {
+        if (unread.isEmpty() || recent.size() >= RECENT || eventsSeen >= 4 * RECENT) {
             return DONE;
         }
         String file = unread.removeLast().file;
@@ -170,7 +201,11 @@ final class QueueFiles {
         if (!recentSaved) {
             saveHead();
         }
-        return disk.delete(segments.remove().file);
+        String file = segments.remove().file;
+        // First, or a crash could make the segment pass for lost. Again afterwards, since a full disk may then have
+        // room.
+        updateMarker();
+        return disk.delete(file).thenRunAsync(this::updateMarker, thread);
     }
 
     /** Forgets the newest, whose first append has failed. Its number is used again only once its file has gone. */
@@ -180,18 +215,34 @@ final class QueueFiles {
                 .thenRunAsync(() -> nextNumber -= nextNumber == number ? 1 : 0, thread);
     }
 
-    CompletableFuture<?> markWhole() {
+    void updateMarker() {
         if (whole) {
+            var _ = markWhole();
+        }
+    }
+
+    CompletableFuture<?> markWhole() {
+        String text = era + "\n" + lineForFirstSynced(segments) + lineForFirstSynced(segments.reversed());
+        if (whole && text.equals(marked)) {
             return DONE;
         }
         whole = true;
-        return disk.replace(id + SpoolDisk.WHOLE, new byte[0])
+        marked = text;
+        return disk.replace(id + SpoolDisk.WHOLE, text.getBytes(StandardCharsets.UTF_8))
                 .exceptionallyAsync(
                         _ -> {
-                            whole = false;
+                            marked = null;
                             return null;
                         },
                         thread);
+    }
+
+    private static String lineForFirstSynced(Deque<Segment> segments) {
+        return segments.stream()
+                .filter(segment -> segment.bytes > 0)
+                .findFirst()
+                .map(segment -> segment.file + "\n")
+                .orElse("");
     }
 
     CompletableFuture<?> markIncomplete() {

@@ -23,8 +23,11 @@ record SpoolContext(
     /** After a disk has failed, or an event could not be settled. */
     static final long RETRY_NANOS = 2_000_000_000L;
 
-    /** Totals over all queues. */
+    static final long NO_ERA = -1;
+
+    /** Totals over all queues, and the era in which they are forwarded. */
     static final class Usage {
+        long era = NO_ERA;
         long bytes;
         /** Events that were lost, and whose agents have no word of it in the spool yet. */
         long lost;

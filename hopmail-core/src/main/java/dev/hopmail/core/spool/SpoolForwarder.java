@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a queue's records from its oldest segment on, and deletes each segment once all of it is settled. */
 final class SpoolForwarder {
@@ -26,6 +27,11 @@ final class SpoolForwarder {
     /** Read from the oldest segment, and not yet settled. */
     private final Deque<SpooledEvent> unsettled = new ArrayDeque<>();
 
+    /** A notice that the disk would not take. Such ones are numbered under a boot of their own. */
+    private @Nullable SpooledEvent unwritten;
+
+    private long unwrittenBoot;
+    private long unwrittenPosition;
     private long readBytes;
     /** It begins at one record, so that a queue which is refused for days costs its line little. */
     private int windowBytes;
@@ -39,11 +45,27 @@ final class SpoolForwarder {
         this.queue = queue;
     }
 
+    /** It goes after all that the segments hold, and stands for any earlier one that still waits. */
+    void sendUnwritten(SpooledEvent notice) {
+        if (unwrittenPosition == 0) {
+            unwrittenBoot = context.env().random().nextLong();
+            // The jump from 0 is how operators hear of it.
+            unwrittenPosition = 1;
+        }
+        unwritten = notice;
+        proceed();
+    }
+
     void proceed() {
-        while (!busy && !files.segments.isEmpty()) {
-            Segment oldest = files.segments.element();
+        while (!busy) {
+            Segment oldest = files.segments.peek();
             if (!unsettled.isEmpty()) {
                 send();
+            } else if (oldest == null && unwritten != null) {
+                unsettled.add(unwritten.numbered(unwrittenBoot, unwrittenPosition++));
+                unwritten = null;
+            } else if (oldest == null) {
+                return;
             } else if (readBytes < oldest.bytes) {
                 read(oldest);
             } else if (queue.isOpen(oldest)) {
@@ -88,6 +110,12 @@ final class SpoolForwarder {
                                 context.warn(
                                         "read", "Events wait, since the spool cannot be read: " + failure.getMessage());
                                 context.env().schedule(SpoolContext.RETRY_NANOS, this::goOn);
+                                return;
+                            }
+                            if (bytes.length < wanted && readBytes > 0) {
+                                // If it was deleted and begun again, its later events are at its start.
+                                readBytes = 0;
+                                goOn();
                                 return;
                             }
                             byte[] synced = Arrays.copyOf(bytes, (int) Math.min(wanted, bytes.length));

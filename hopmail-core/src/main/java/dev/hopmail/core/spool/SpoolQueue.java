@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class SpoolQueue {
     private static final int SEGMENT_BYTES = 32 << 10;
     private static final String FULL = "its host's spool was full";
+    private static final String NEW = "its host's spool is new, so any events in an earlier one are lost";
 
     /** An event that has no number yet, and who waits for it. */
     record Offer(SpooledEvent event, CompletableFuture<Void> synced) {}
@@ -53,16 +54,16 @@ final class SpoolQueue {
     /** The segment to which this process appends. It never goes on with an earlier one's, whose end may be torn. */
     private @Nullable Segment open;
 
+    private @Nullable Segment beingWritten;
     private long boot;
     private long position;
     private long bytes;
     private long lost;
     private String lossCause = FULL;
     /** Why events may be missing, until a notice says so. */
-    private @Nullable String doubt = "its host's spool is new, so any events in an earlier one are lost";
+    private @Nullable String doubt = NEW;
 
     private boolean loaded;
-    private boolean writing;
     private boolean retrying;
 
     SpoolQueue(String id, SpoolContext context) {
@@ -76,16 +77,57 @@ final class SpoolQueue {
     void load(Map<String, Long> sizes) {
         if (sizes.isEmpty()) {
             loaded = true;
+            checkEra();
             flush();
             return;
         }
-        var _ = files.load(sizes).thenRun(() -> {
-            doubt = files.whole() ? null : "its host's spool had lost events when the host stopped, or is a copy";
-            files.segments.forEach(segment -> grow(segment.bytes));
-            loaded = true;
-            forwarder.proceed();
-            flush();
-        });
+        var _ = files.load(sizes)
+                .thenAcceptAsync(
+                        complete -> {
+                            doubt = null;
+                            if (!complete) {
+                                suspect(
+                                        "its host's spool had lost events when the host stopped, lacks a file, or is a copy");
+                            }
+                            files.segments.forEach(segment -> grow(segment.bytes));
+                            loaded = true;
+                            checkEra();
+                            forwarder.proceed();
+                            flush();
+                        },
+                        context.thread());
+    }
+
+    /** A restore may have lost events that the spool has forgotten. */
+    void checkEra() {
+        if (!loaded || context.usage().era == SpoolContext.NO_ERA) {
+            return;
+        }
+        if (files.enterEra(context.usage().era)) {
+            suspect("the cluster was restored, which loses the events that came after its backup");
+        } else {
+            files.updateMarker();
+        }
+    }
+
+    /** Has the agent told that events may be missing, even if the host restarts first. */
+    private void suspect(String cause) {
+        doubt = cause;
+        var _ = markIncomplete(cause);
+        flush();
+    }
+
+    private CompletableFuture<?> markIncomplete(String cause) {
+        return files.markIncomplete()
+                .thenRunAsync(
+                        () -> {
+                            // As on a read-only disk. A restart would leave no trace of the loss.
+                            QueueName name = files.name();
+                            if (files.whole() && (lost > 0 || doubt != null) && name != null) {
+                                forwarder.sendUnwritten(noticeOf(name, Kind.GAP, 0, cause));
+                            }
+                        },
+                        context.thread());
     }
 
     void add(Offer offer) {
@@ -104,26 +146,26 @@ final class SpoolQueue {
         owe(1);
         lossCause = cause;
         context.warn("lost " + name.device(), "Events of " + name.device() + " are being lost, because " + cause);
-        var _ = files.markIncomplete()
+        var _ = markIncomplete(cause)
                 .thenRun(() ->
                         offer.synced().completeExceptionally(new IOException("the event is lost, because " + cause)));
         retryLater();
     }
 
     void damaged() {
-        doubt = "a file of its host's spool was damaged, as by a power cut";
         context.warn("damage", "A file of the spool is damaged, so events may be missing: " + files.name());
-        var _ = files.markIncomplete();
-        flush();
+        // It may have been deleted and begun again, so that its offsets are wrong.
+        open = null;
+        suspect("a file of its host's spool was deleted, or damaged as by a power cut");
     }
 
     boolean isOpen(Segment segment) {
-        return segment == open;
+        return segment == open || segment == beingWritten;
     }
 
     /** Lets an idle segment be deleted, so that a restart need not send it again. */
     void closeIfIdle(Segment segment) {
-        if (segment == open && !writing) {
+        if (segment == open && beingWritten == null) {
             open = null;
         }
     }
@@ -155,14 +197,14 @@ final class SpoolQueue {
 
     private void flush() {
         QueueName name = files.name();
-        if (!loaded || writing || name == null) {
+        if (!loaded || beingWritten != null || name == null) {
             return;
         }
         Batch batch = new Batch(open == null || open.bytes >= SEGMENT_BYTES ? files.nextSegment() : open);
         if (doubt != null) {
             batch.doubt = doubt;
             doubt = null;
-            notice(batch, name, Kind.DOUBT, 0, batch.doubt);
+            notice(batch, name, batch.doubt.equals(NEW) ? Kind.DOUBT : Kind.GAP, 0, batch.doubt);
         }
         while (!offers.isEmpty() && batch.bytes.size() < SEGMENT_BYTES) {
             take(batch, offers.remove());
@@ -176,7 +218,7 @@ final class SpoolQueue {
             batch.offers.forEach(repeat -> repeat.synced().complete(null));
             return;
         }
-        writing = true;
+        beingWritten = batch.segment;
         open = batch.segment;
         var _ = files.append(batch.segment, batch.bytes.toByteArray())
                 .whenCompleteAsync((_, failure) -> written(batch, failure), context.thread());
@@ -209,8 +251,12 @@ final class SpoolQueue {
     /** The counter jumps before it, which is how operators hear of it. */
     private void notice(Batch batch, QueueName name, Kind kind, long missed, String cause) {
         position += Math.max(1, missed);
+        put(batch, noticeOf(name, kind, missed, cause));
+    }
+
+    private SpooledEvent noticeOf(QueueName name, Kind kind, long missed, String cause) {
         Payload gap = Payload.of(new EventGap(name.device(), missed, cause));
-        put(batch, new SpooledEvent(kind, 0, 0, Math.max(0, context.env().micros()), name, "", gap));
+        return new SpooledEvent(kind, 0, 0, Math.max(0, context.env().micros()), name, "", gap);
     }
 
     private void put(Batch batch, SpooledEvent event) {
@@ -232,7 +278,7 @@ final class SpoolQueue {
                 lost == 0 && doubt == null ? files.markWhole() : CompletableFuture.completedFuture(true);
         var _ = marked.thenRunAsync(
                 () -> {
-                    writing = false;
+                    beingWritten = null;
                     batch.offers.forEach(offer -> offer.synced().complete(null));
                     forwarder.proceed();
                     flush();
@@ -245,7 +291,7 @@ final class SpoolQueue {
         boot = context.env().random().nextLong();
         position = 0;
         open = null;
-        writing = false;
+        beingWritten = null;
         if (batch.segment.bytes == 0) {
             files.discardNewest();
         }

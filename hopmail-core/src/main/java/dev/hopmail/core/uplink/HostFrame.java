@@ -43,6 +43,7 @@ public sealed interface HostFrame extends Frame {
      * @param resting another member leads and answers, so this one's next beat comes only after {@link #RESTING_BEATS}
      * @param quietBeats how many beats a metered host leaves out after this one, and otherwise 0
      * @param eventsLost how many its spool has lost, and has yet to tell their agents of
+     * @param unreachable names a few of the devices that its connectors cannot reach, and is otherwise empty
      */
     @Tag(70)
     record Beat(
@@ -58,7 +59,8 @@ public sealed interface HostFrame extends Frame {
             Landmark seen,
             boolean resting,
             @Since(8) int quietBeats,
-            @Since(8) long eventsLost)
+            @Since(8) long eventsLost,
+            @Since(8) String unreachable)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
         public static final int RESTING_BEATS = 9;

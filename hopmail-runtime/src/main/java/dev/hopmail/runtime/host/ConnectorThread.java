@@ -116,6 +116,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
                     public Spool spool(String device) {
                         return new RelayedSpool(inlet.spool(device), receipts);
                     }
+
+                    @Override
+                    public void reachable(String device, boolean now) {
+                        inlet.reachable(device, now);
+                    }
                 }));
     }
 

@@ -28,6 +28,7 @@ public final class SimSpoolDisk {
     private long limitBytes = 512 << 20;
     private long syncNanos = World.MILLI;
     private boolean full;
+    private boolean readOnly;
 
     SimSpoolDisk(World world) {
         this.world = world;
@@ -44,6 +45,16 @@ public final class SimSpoolDisk {
     /** While so, an append leaves any part of its bytes and fails. Files can still be deleted. */
     public void full(boolean now) {
         full = now;
+    }
+
+    /** While so, nothing can be written or deleted. */
+    public void readOnly(boolean now) {
+        readOnly = now;
+    }
+
+    /** As an operator might, at any time. */
+    public void delete(String file) {
+        files.remove(file);
     }
 
     /** Only while its host is down. */
@@ -145,7 +156,14 @@ public final class SimSpoolDisk {
             });
         }
 
+        private void requireWritable() throws IOException {
+            if (readOnly) {
+                throw new IOException("Read-only file system");
+            }
+        }
+
         private void requireRoom() throws IOException {
+            requireWritable();
             if (full) {
                 throw new IOException("No space left on device");
             }
@@ -182,6 +200,7 @@ public final class SimSpoolDisk {
         public CompletableFuture<?> append(String file, byte[] bytes) {
             return inTurn(
                     () -> {
+                        requireWritable();
                         if (full) {
                             addSome(file, bytes);
                         }
@@ -204,7 +223,12 @@ public final class SimSpoolDisk {
 
         @Override
         public CompletableFuture<?> delete(String file) {
-            return inTurn(() -> files.remove(file), null);
+            return inTurn(
+                    () -> {
+                        requireWritable();
+                        return files.remove(file);
+                    },
+                    null);
         }
 
         @Override

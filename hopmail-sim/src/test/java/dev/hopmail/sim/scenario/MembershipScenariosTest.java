@@ -181,7 +181,8 @@ class MembershipScenariosTest {
                         Landmark.NONE,
                         false,
                         0,
-                        0));
+                        0,
+                        ""));
                 link.send(frame);
             }
 

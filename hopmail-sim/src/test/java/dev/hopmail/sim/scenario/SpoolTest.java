@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device at host-1 reports numbered events to an agent on host-2. {@code -Dspool.seeds=N} runs more seeds. */
 final class SpoolTest {
@@ -152,6 +153,87 @@ final class SpoolTest {
 
         assertThat(delivered()).containsExactly(event(0), "gap 0", event(2));
         assertThat(SourceTest.alertsOfLeaders(rig)).contains("source-gap a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oldest", "newest", "all"})
+    void segmentsThatWereDeletedByHandAreAGap(String which) {
+        reportAndSync(1);
+        delivered();
+        Runnable mend = cut();
+        reportAndSync(1_000);
+        List<String> segments = disk.segments();
+        restart(() -> (switch (which) {
+                    case "oldest" -> List.of(segments.getFirst());
+                    case "newest" -> List.of(segments.getLast());
+                    default -> segments;
+                })
+                .forEach(disk::delete));
+        mend.run();
+
+        assertThat(delivered()).hasSizeLessThan(1_000).doesNotHaveDuplicates().endsWith("gap 0");
+    }
+
+    @Test
+    void aSegmentThatIsDeletedWhileItIsOpenLosesNoLaterEvent() {
+        reportAndSync(3);
+        rig.awaitDiary("a", 3);
+        disk.segments().forEach(disk::delete);
+        reportAndSync(2);
+
+        assertThat(delivered()).containsExactly(event(0), event(1), event(2), event(3), event(4), "gap 0");
+    }
+
+    @Test
+    void aReadOnlyDiskIsAGapThoughNoNoticeCanBeWritten() {
+        reportAndSync(1);
+        disk.readOnly(true);
+        reportAndSync(2);
+        rig.runSeconds(15);
+        assertThat(rig.diary("a")).containsExactly(event(0), "gap 0");
+        assertThat(rig.alerts()).contains("spool-loses host-1");
+        restart(() -> disk.readOnly(false));
+        reportAndSync(1);
+
+        assertThat(delivered()).containsExactly(event(0), "gap 0", event(3));
+    }
+
+    @Test
+    void aRestoreThatLosesForwardedEventsIsAGap() {
+        reportAndSync(1);
+        delivered();
+        Backup backup = new Backup(rig.cluster);
+        reportAndSync(1);
+        delivered();
+        rig.inlets.remove(HOST);
+        backup.restore();
+        rig.until(() -> rig.inlets.containsKey(HOST));
+        rig.runSeconds(10);
+        reportAndSync(1);
+
+        assertThat(delivered()).containsExactly(event(0), "gap 0", event(2));
+    }
+
+    /** A station with the usual window of IEC 104 repeats up to 12 frames of 22 events. */
+    @Test
+    void aWholeWindowOfRepeatsIsLeftOut() {
+        reportAndSync(1_024);
+        restart(() -> {});
+        IntStream.range(0, 1_024).forEach(this::offer);
+
+        assertThat(delivered()).isEqualTo(events(0, 1_024));
+    }
+
+    @Test
+    void aDeviceThatItsConnectorCannotReachHasAnAlert() {
+        rig.cluster.host(HOST).meter();
+        Objects.requireNonNull(rig.inlets.get(HOST)).reachable("rtu", false);
+        rig.runSeconds(12);
+        assertThat(rig.alerts()).containsExactly("device-unreachable host-1");
+
+        Objects.requireNonNull(rig.inlets.get(HOST)).reachable("rtu", true);
+        rig.runSeconds(12);
+        assertThat(rig.alerts()).isEmpty();
     }
 
     @Test

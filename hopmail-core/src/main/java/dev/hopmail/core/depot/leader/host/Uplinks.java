@@ -65,6 +65,7 @@ public final class Uplinks {
         public long timersHeldMicros;
         public long codeLateSeconds;
         private long eventsLost;
+        private String unreachable = "";
 
         /** How many of its beats in a row have said that its clock is unchecked. */
         public long uncheckedBeats;
@@ -229,6 +230,7 @@ public final class Uplinks {
             uplink.recount();
             uplink.codeLateSeconds = beat.codeLateSeconds();
             uplink.eventsLost = beat.eventsLost();
+            uplink.unreachable = beat.unreachable();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
             if (beat.check() == HostFrame.Beat.Check.PENDING) {
@@ -457,6 +459,12 @@ public final class Uplinks {
                         uplink.host,
                         "its spool is full or cannot be written, and has lost " + uplink.eventsLost
                                 + " events; see its log"));
+            }
+            if (!uplink.unreachable.isEmpty() && uplink.isHeard()) {
+                alerts.add(new DepotStatus.Alert(
+                        "device-unreachable",
+                        uplink.host,
+                        "it has no connection to " + uplink.unreachable + "; see its log"));
             }
             if (uplink.outlivedRival && uplink.isHeard()) {
                 alerts.add(new DepotStatus.Alert(
