@@ -151,3 +151,18 @@ These were read by someone who had not changed them.
 | `SourceSimulation`, on a refused restore | **Weaker**, by design | One refusal that says a server was added. It does not check that one really was. Any other refusal, or a second, still fails, and the checks after the restore are unchanged |
 
 That reader changed `TailsTest.piecesForManyAgentsStayWithinTheirDepotsGrant`, and nobody else has checked it. Requests are no longer repeated on a timer, so it counts all of them in 13 s against the same bound, in place of those in 0.9 s.
+
+## Thin lines, the spool, IEC 104 and renewals
+
+These were read by someone who had not changed them.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `RenewalTest` | Was **deleted** by mistake, and is back | A new test of the same name had replaced its four cases of links that end with their certificates. They pass unchanged. The new one is now `HostRenewalTest` |
+| `BundleCodeTest` | As strict | Nothing. Only its stand-in source changed, and it gains a download that resumes |
+| The simulator's `Relay` | **Weaker**, a little | It reads nothing until its host has had a first session, as before. So no seed has a source that is used before that session, which is now possible |
+| `Rig`, `DepotLinksTest`, `MembershipScenariosTest`, `ConnectorsTest` | As strict | Nothing. They follow new signatures, and one message's new text |
+| `faults/lib/substation_rig.py` | **Weaker** for `deploy-spares-a-thin-line` | Its servers now allow a host 10 s of silence, so a download that held up beats for less would not get the host declared down. `ThinLineTest` checks that at the usual limit |
+
+That reader changed `NeoScadaTest`, and nobody else has checked it. Its station answered every interrogation with "open", even after it had closed the switch. It now gives the true position, since the connector
+interrogates again when a report's time is old. No assertion changed.
