@@ -33,7 +33,7 @@ The console gets its token by way of the gateway, so its page still connects to 
 
 | Question | Chosen | The other way, and why not |
 |---|---|---|
-| Who is the first person? | The outside sender of the message on which the command was recorded. For any other input nobody, so two must approve | The first step of the command's cause: a cause travels only once an agent has given a reason, and is text that hosts write. Or one approver for any command: whoever goes by way of a timer could then approve their own |
+| Who is the first person? | The client or person who sent the message on which the command was recorded. For any other input nobody, so two must approve | The first step of the command's cause: a cause travels only once an agent has given a reason, and is text that hosts write. Or one approver for any command: whoever goes by way of a timer could then approve their own |
 | Where does an approval lie? | In the command, so it hops, is restored and ends with it | In the roster: approving would need its majority, and entries would outlive their commands |
 | What of a command with no deadline? | It is refused | It waits: an approval could then send a command that is days old |
 
@@ -47,3 +47,16 @@ A caller whose role has the right costs one comparison, as before, and builds no
 - `GET /v1/events` gave a limited reader an empty list and "18 of 18 members did not answer". The roll call took each refusal for silence.
 
 Two holes were closed by reading: a prefix's operator could have created a broadcast's courier under its prefix, which sends to anyone. And a source's record that creates its agent never passes a depot's check, so the home makes it.
+
+## What a second reader found
+
+Each has a test that failed before its fix.
+
+| Found | Fix | The other way, and why not |
+|---|---|---|
+| A device or a bridge counted as the first of two people. One person could tell an agent to switch on its next reading, and then approve that | A source's record needs two approvals | Count only mail from an open lane: a sender may close its lane before the turn |
+| One person could send a colleague's skipped message again, and approve it | Such mail needs two approvals | Count whoever sent it again: the entry does not name them |
+| Restoring a backup of level 7 dropped approvals and limits on types in silence, and that level has no stop | It is refused without `--drop-limits` | Hold all hosts and clients: that locks every device, and a trial admits its hosts by itself |
+| Emptied servers count versions anew. Once theirs was higher, their policy replaced the backup's | Each change's entry has its time, so a restore sees that two histories differ, and keeps the limits of both | Always take the backup's: a stalled cluster's later removals would be lost |
+| After a restore to level 7, a later restore brought back a removed grant with nobody held | Clients are held if a change is known whose result is lost | |
+| A creation that waited for its home's map went ahead after its grant was removed | The home asks again after each wait | |

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param effect its id, which {@link Client#approve} takes
  * @param host the one that will send it, or empty if its connector is shared
- * @param requester the outside sender on whose message the agent recorded it, or empty if that was anything else
+ * @param requester the client or person on whose message the agent recorded it, or empty if that was anything else
  * @param cause what the agent was handling then, in words
  * @param missing how many approvals it still needs
  */

@@ -106,6 +106,12 @@ public final class RestoreCommand implements Callable<Integer> {
     private String[] switchedOff = {};
 
     @Option(
+            names = "--drop-limits",
+            description =
+                    "Restore a backup from before level 8, although devices then need no approval and each type may command anywhere.")
+    private boolean dropLimits;
+
+    @Option(
             names = "--wait",
             paramLabel = "TIME",
             description = "How long to wait for the new era to serve. Default: 2m.")
@@ -167,7 +173,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restore(RestoreClient client, Site site, Remains remains, Credentials credentials, Runnable lastCheck)
             throws IOException {
-        Plan plan = client.plan(remains, site, this::layout, output::progress, switchedOff);
+        Plan plan = client.plan(remains, site, this::layout, output::progress, List.of(switchedOff), dropLimits);
         if (salvage) {
             new SalvageConsent(output, plan.losses()).obtain(acceptLoss);
         }
@@ -188,6 +194,10 @@ public final class RestoreCommand implements Callable<Integer> {
                 new Admissions(map.revoked()).holdsAny(),
                 plan.stopsSwitching());
         output.print(report, () -> describe(report, map.trial()));
+        if (site.map().policy() != null && map.policy() == null) {
+            output.progress(
+                    "The restored level has no grants, sign-on, approvals or limits on types. Run \"hopmail upgrade finalize\", and set them again.");
+        }
         if (!plan.stopsSwitching()) {
             plan.holds()
                     .forEach(hold -> output.progress(
@@ -235,11 +245,11 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " hopmail servers add");
         }
         if (report.clientsHeld()) {
-            output.line(
-                    "The servers may have forgotten revocations, so other clients are refused for now"
-                            + (trial ? "" : ", and so are hosts")
-                            + ". Repeat each revocation"
-                            + " since the backup, and each removal of a server or a grant, and then run: hopmail credentials admit --all");
+            output.line("The servers may have forgotten revocations, so other clients are refused for now"
+                    + (trial ? "" : ", and so are hosts")
+                    + ". Repeat each revocation"
+                    + " since the backup, each removal of a server or a grant, each limit on a type and each approval"
+                    + " that you required, and then run: hopmail credentials admit --all");
         }
         if (report.switchingStopped()) {
             output.line(

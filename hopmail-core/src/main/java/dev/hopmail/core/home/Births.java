@@ -38,9 +38,17 @@ final class Births {
         this.shipper = shipper;
     }
 
+    /** Says why a creator may not create, by the present map. It is asked again after each wait. */
+    interface Permit {
+        Permit OF_AN_AGENT = () -> null;
+
+        @Nullable
+        Answer denial();
+    }
+
     /** Calls {@code created} once the name is committed to this creator and token, now or by an earlier attempt. */
-    void create(Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<Answer> refused) {
-        create(wish, token, created, refused, false);
+    void create(Newborn wish, long token, Permit permit, Consumer<HomeItem.Name> created, Consumer<Answer> refused) {
+        create(wish, token, permit, created, refused, false);
     }
 
     /**
@@ -53,7 +61,11 @@ final class Births {
 
         Newborn wish = new Newborn(agent, ingest.createAs(), "", "@" + caller, null, List.of())
                 .withRecords(new Body.Query(ticket, ingest));
-        Runnable attempt = () -> create(wish, context.env().random().nextLong(), _ -> {}, refusal -> {
+        Identity creator = ticket.identity(ingest, context.topology());
+        Permit permit = () -> context.topology().revokes(creator)
+                ? ServerAnswer.Refused.revoked(creator)
+                : ticket.denial(ingest, agent, "", context.topology());
+        Runnable attempt = () -> create(wish, context.env().random().nextLong(), permit, _ -> {}, refusal -> {
             if (names.isTaken(agent)) {
                 taken.run();
             } else {
@@ -81,7 +93,12 @@ final class Births {
     }
 
     private void create(
-            Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<Answer> refused, boolean mapIsCurrent) {
+            Newborn wish,
+            long token,
+            Permit permit,
+            Consumer<HomeItem.Name> created,
+            Consumer<Answer> refused,
+            boolean mapIsCurrent) {
         HomeItem.Name name = names.get(wish.name());
         if (name != null) {
             if (name.creator().equals(wish.creator()) && name.token() == token) {
@@ -92,16 +109,17 @@ final class Births {
             }
             return;
         }
+        Answer denied = permit.denial();
+        if (denied != null) {
+            refused.accept(denied);
+            return;
+        }
         List<Integer> awaited = context.awaited();
         if (awaited.contains(ClusterMap.ROSTER) && !mapIsCurrent) {
             // It is usually only a moment behind, as at a cluster's start.
             mapCheck.ask(current -> {
-                Identity client =
-                        new Identity(Identity.Role.SEND, wish.creator().substring(1));
-                if (wish.creator().startsWith("@") && context.topology().revokes(client)) {
-                    refused.accept(ServerAnswer.Refused.revoked(client));
-                } else if (current) {
-                    create(wish, token, created, refused, true);
+                if (current) {
+                    create(wish, token, permit, created, refused, true);
                 } else {
                     refused.accept(silent(ClusterMap.ROSTER));
                 }
@@ -126,7 +144,7 @@ final class Births {
         if (refusal != null && refusal.problem() != Problem.INVALID && !mapIsCurrent) {
             mapCheck.ask(current -> {
                 if (current) {
-                    create(wish, token, created, refused, true);
+                    create(wish, token, permit, created, refused, true);
                 } else {
                     refused.accept(new ServerAnswer.Refused(
                             Problem.OVERLOADED,
@@ -160,7 +178,7 @@ final class Births {
                     wish.awaitedSeq());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
-        context.afterCommit(() -> create(wish, token, created, refused));
+        context.afterCommit(() -> create(wish, token, permit, created, refused));
     }
 
     private static Answer silent(int group) {

@@ -2,6 +2,7 @@ package dev.hopmail.core.home;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -104,6 +105,9 @@ final class HomeLeader {
                 births.create(
                         wish,
                         create.token(),
+                        () -> context.topology().revokes(caller)
+                                ? ServerAnswer.Refused.revoked(caller)
+                                : Access.refusal(caller, create, context.topology()),
                         name -> desk.answer(ticket, new ServerAnswer.Done(), name.place()),
                         refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
             }
@@ -235,6 +239,7 @@ final class HomeLeader {
         births.create(
                 wish.awaiting(mail.seq()),
                 mail.letter().seq(),
+                Births.Permit.OF_AN_AGENT,
                 name -> forward(envelope, name),
                 refusal -> respond(envelope, mail, verdict(refusal)));
     }

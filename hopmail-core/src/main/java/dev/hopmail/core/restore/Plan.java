@@ -9,7 +9,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
@@ -37,13 +36,24 @@ public final class Plan {
      *
      * @param layout turns the site's map into the one whose servers and sizes of groups are wanted
      * @param switchedOff servers that the operator says are off, and will not come back by themselves
+     * @param dropsLimits whether data that predates approvals and limits on types may be restored without them
      */
     public record Order(
             String operator,
             long micros,
             RandomGenerator random,
             UnaryOperator<ClusterMap> layout,
-            List<String> switchedOff) {}
+            List<String> switchedOff,
+            boolean dropsLimits) {
+        public Order(
+                String operator,
+                long micros,
+                RandomGenerator random,
+                UnaryOperator<ClusterMap> layout,
+                List<String> switchedOff) {
+            this(operator, micros, random, layout, switchedOff, false);
+        }
+    }
 
     private final Remains remains;
     private final Site site;
@@ -101,7 +111,11 @@ public final class Plan {
         long version = Math.max(restored.restoreStamp(), Math.max(contents.version(), wanted.version()) + 1);
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
-        boolean informed = remains.continuedAt(site, contents.era());
+        KnownPolicy policy = new KnownPolicy(contents, site, level());
+        if (!order.dropsLimits()) {
+            policy.requireLimitsKept();
+        }
+        boolean informed = remains.continuedAt(site, contents.era()) && !policy.lostChanges();
         List<String> revoked = Stream.of(
                         contents.revoked(),
                         site.revoked(),
@@ -128,10 +142,7 @@ public final class Plan {
             return Reseating.of(
                     restored.reseated(contents.servers(), contents.groups(), hosts, entries)
                             .granting(lastingGrants(contents))
-                            .withNewer(
-                                    Feature.RIGHTS.existsAt(level())
-                                            ? site.map().rules()
-                                            : Policy.NONE)
+                            .withNewer(policy.chosen(version))
                             .numbered(version),
                     wanted,
                     running);

@@ -119,7 +119,7 @@ final class PolicyChanges {
         if (!next.equals(policy)) {
             decision.records.add(new RosterRecord.PolicySet(next.numbered(map.version() + 1)));
             // It counts as a revocation that bars nobody, so a leader whose map is older serves no client.
-            decision.records.add(RosterRecord.Edited.ofRevoked(List.of("policy:" + map.version())));
+            decision.records.add(RosterRecord.Edited.ofRevoked(List.of(Policy.change(map.version(), decision.micros))));
         }
     }
 }

@@ -55,18 +55,25 @@ public final class RestoreClient implements Connection, AutoCloseable {
         return new Site(this, filed == null || Collections.disjoint(filed.servers(), heard.servers()) ? heard : filed);
     }
 
+    /** With no word from an operator that any server is off, or that any limit may go. */
+    public Plan plan(Remains remains, Site site, UnaryOperator<ClusterMap> layout, Consumer<String> progress) {
+        return plan(remains, site, layout, progress, List.of(), false);
+    }
+
     /** As {@link Plan}, on this machine's clock and in this client's name. */
     public Plan plan(
             Remains remains,
             Site site,
             UnaryOperator<ClusterMap> layout,
             Consumer<String> progress,
-            String... switchedOff) {
+            List<String> switchedOff,
+            boolean dropsLimits) {
         long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         return new Plan(
                 remains.spillingTo(SpillFolder.temporary()),
                 site,
-                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout, List.of(switchedOff)),
+                new Plan.Order(
+                        credentials.identity().name(), micros, new SecureRandom(), layout, switchedOff, dropsLimits),
                 progress);
     }
 

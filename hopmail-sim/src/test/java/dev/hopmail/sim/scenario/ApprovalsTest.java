@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,47 @@ class ApprovalsTest extends GrantedGrid {
 
         approve(ana, request);
         assertThatThrownBy(() -> approve(ana, request)).hasMessageContaining("needs another person");
+        assertThat(grid.attempts).isEmpty();
+        approve(bob, request);
+        assertThat(grid.operated).containsExactly("close@host-1");
+    }
+
+    @Test
+    void aSourceIsNoPerson() {
+        // Ana could have asked the agent to switch on its next reading, or have published the record herself.
+        int reading = grid.script(turn -> turn.effect(close("host-1")));
+        grid.await(grid.client
+                .source("ops/meters", grid.cluster.topology().map().era())
+                .send(CREW, 1, reading));
+        grid.runSeconds(1);
+
+        assertNeedsBoth();
+    }
+
+    @Test
+    void whoeverSendsSkippedMailAgainCannotApproveItAlone() {
+        AtomicBoolean broken = new AtomicBoolean(true);
+        grid.await(grid.client.sender("ops/old").send(CREW, grid.script(turn -> {
+            if (broken.get()) {
+                throw new IllegalStateException("broken");
+            }
+            turn.effect(close("host-1"));
+        })));
+        grid.runSeconds(60);
+        String skipped = grid.await(grid.client.diagnose(CREW)).failure().id();
+        grid.await(grid.client.skip(CREW, skipped));
+        broken.set(false);
+        grant("user:ana", "operate", "", "");
+
+        grid.await(ana.resend(CREW, skipped));
+        grid.runSeconds(1);
+
+        assertNeedsBoth();
+    }
+
+    private void assertNeedsBoth() {
+        ApprovalRequest request = waiting().getFirst();
+        approve(ana, request);
         assertThat(grid.attempts).isEmpty();
         approve(bob, request);
         assertThat(grid.operated).containsExactly("close@host-1");

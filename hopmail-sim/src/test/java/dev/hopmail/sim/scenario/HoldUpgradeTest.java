@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
@@ -45,6 +49,35 @@ class HoldUpgradeTest extends HeldGrid {
 
         String id = hold(TIE).hold().id();
         assertStopped(closeAt("host-1"), id);
+    }
+
+    @Test
+    void aRestoreToTheLevelBeforeDropsNoApprovalUnasked() {
+        Backup backup = new Backup(grid.cluster);
+        finalise();
+        change(new RosterRequest.RequireApproval(List.of("tie"), true));
+        grid.runSeconds(1);
+
+        assertThatThrownBy(backup::restore).hasMessageContainingAll("tie", "--drop-limits", "Nothing has changed");
+    }
+
+    @Test
+    void aGrantWhoseRemovalWasDroppedComesBackOnlyForAdmittedClients() {
+        List<RightGrant> grant = RightGrant.of("contractor", List.of("operate"), "", "");
+        Backup beforeGrants = new Backup(grid.cluster);
+        finalise();
+        change(new RosterRequest.GrantRights(grant, true, false));
+        Backup withGrant = new Backup(grid.cluster);
+        change(new RosterRequest.GrantRights(grant, false, false));
+        grid.runSeconds(1);
+        restore(beforeGrants);
+        finalise();
+
+        ClusterMap restored = withGrant.restore().map();
+
+        assertThat(restored.rules().grants()).isEqualTo(grant);
+        assertThat(new Topology(restored).bars(new Identity(Identity.Role.GRANTED, "contractor")))
+                .isTrue();
     }
 
     @Test

@@ -12,20 +12,28 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Sender;
 import dev.hopmail.core.broadcast.Courier;
+import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.AuditPage;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +135,45 @@ class RightsTest extends GrantedGrid {
     }
 
     @Test
+    void aCreationThatWaitsForTheMapMeetsTheRemoval() {
+        grant("user:ana", "operate", "", "");
+        ClientNode ana = person("ana");
+        grid.await(ana.create("early", "Crew"));
+        Runnable heal = drop(frame ->
+                frame instanceof CallFrame.Call call && call.request() instanceof SupervisorRequest.ReadVersion);
+        // Its home asks the roster before it refuses a host that it does not know.
+        CompletableFuture<Void> creation = ana.create("late", "Crew", "host-9", null);
+        grid.runSeconds(0.1);
+
+        remove("user:ana", "operate", "", "");
+        addHost("host-9");
+        heal.run();
+
+        assertThatThrownBy(() -> grid.await(creation)).hasMessageContaining("lacks the right to operate");
+        assertThatThrownBy(() -> grid.await(grid.client.locate("late"))).hasMessageContaining("no agent is named");
+    }
+
+    @Test
+    void mailThatWasSavedIsNotCalledRefusedOnceItsAgentHasLeftTheRegion() {
+        grant("user:ana", "send", near, "");
+        ClientNode ana = person("ana");
+        Sender lane = new ReceiptSender(ana.sender("user:ana"));
+        grid.await(lane.send(CREW, grid.script(_ -> {})));
+        Runnable heal =
+                drop(frame -> frame instanceof CallFrame.Return back && back.answer() instanceof AgentAnswer.Posted);
+        Set<String> handled = new HashSet<>();
+        var message = lane.send(CREW, grid.script(_ -> handled.add("message")));
+        grid.runSeconds(0.1);
+
+        grid.await(grid.client.move(CREW, elsewhere));
+        grid.runSeconds(1);
+        heal.run();
+
+        assertThat(handled).containsExactly("message");
+        assertThat(grid.await(message).status()).isEqualTo(Receipt.Status.UNKNOWN);
+    }
+
+    @Test
     void aLimitedTypeCommandsOnlyWhereItIsGranted() {
         grant("type:Crew", "command", near, "");
 
@@ -181,6 +228,22 @@ class RightsTest extends GrantedGrid {
         assertDenied(person("ana").peek(CREW), "has no grant");
         assertThat(grid.await(grid.client.confirmedTopology()).map().rules().limitedTypes())
                 .containsExactly("Crew");
+    }
+
+    @Test
+    void theGrantsOfEmptiedServersDoNotReplaceTheBackupsLimits() {
+        changePolicy(new RosterRequest.RequireApproval(List.of("tie"), true));
+        Backup backup = new Backup(grid.cluster);
+        long version = grid.cluster.topology().map().version();
+        emptyServers();
+        for (int i = 0; i < version; i++) {
+            change(new RosterRequest.RequireApproval(List.of("tap-" + i), true));
+        }
+        grid.runSeconds(1);
+
+        Plan plan = backup.restore();
+
+        assertThat(plan.map().rules().approvalDevices()).contains("tie", "tap-0");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -7,16 +9,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who stands behind one command. A device that requires approval needs two different names.
  *
- * @param requester the client or host whose own message the recording turn handled. It is empty for any other input, such as
- *     another agent's mail or a timer, since whoever approves might be the one who set that off
+ * @param requester the client whose own message the recording turn handled. It is empty for any other input, such as another
+ *     agent's mail, a source's record or a timer, since whoever approves might be the one who set that off
  */
 public record Backers(String requester, List<String> approvers) {
     static final Backers NONE = new Backers("", List.of());
     private static final int NEEDED = 2;
 
-    /** For a command that was recorded on mail from that sender, or null if that is no outside sender. */
-    static @Nullable Backers askedBy(String sender) {
-        return sender.startsWith("@") ? new Backers(sender.substring(1).split("/", 2)[0], List.of()) : null;
+    /** For a command that the agent recorded on that input, or null if no client asked for it. */
+    static @Nullable Backers askedBy(Resident agent, Input input) {
+        // A timer's name could pass for a sender's.
+        if (input.kind() != Input.Kind.ENTRY || !input.key().startsWith("@")) {
+            return null;
+        }
+        String sender = input.key().substring(1);
+        // A device's name is enough, since its source may have been forgotten while the event waited.
+        boolean record = agent.sources.containsKey(sender)
+                || !DeviceNames.deviceOf(sender).isEmpty();
+        return record || Skips.wasResent(agent, input) ? null : new Backers(sender.split("/", 2)[0], List.of());
     }
 
     public int missing() {

@@ -99,6 +99,11 @@ public final class Skips {
                 .orElse(null);
     }
 
+    /** Whether an operator has brought back that entry, after it was skipped. */
+    static boolean wasResent(Resident agent, Input input) {
+        return !agent.skipped.isEmpty() && kept(agent, id(agent, input)) != null;
+    }
+
     /** Takes the {@link #current} failure's input from the agent. */
     static void skip(Resident agent, Failure failure, Input input, long micros, String operator) {
         Entry entry = agent.consume(input);
