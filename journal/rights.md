@@ -59,4 +59,5 @@ Each has a test that failed before its fix.
 | Restoring a backup of level 7 dropped approvals and limits on types in silence, and that level has no stop | It is refused without `--drop-limits` | Hold all hosts and clients: that locks every device, and a trial admits its hosts by itself |
 | Emptied servers count versions anew. Once theirs was higher, their policy replaced the backup's | Each change's entry has its time, so a restore sees that two histories differ, and keeps the limits of both | Always take the backup's: a stalled cluster's later removals would be lost |
 | After a restore to level 7, a later restore brought back a removed grant with nobody held | Clients are held if a change is known whose result is lost | |
+| Only the server that let a person in checked that sign-on was still as before. One with an old map went on acting for ended sessions | An identity names its settings, and the group that commits checks them | Have every server confirm `auth off`: one that is down would keep it pending |
 | A creation that waited for its home's map went ahead after its grant was removed | The home asks again after each wait | |

@@ -42,6 +42,9 @@ public final class Access {
     }
 
     private ServerAnswer.@Nullable Refused decide(Need need) {
+        if (policy.endedSessionOf(caller)) {
+            return new ServerAnswer.Refused(Problem.DENIED, Identity.SESSION_ENDED);
+        }
         return switch (need) {
             case Need.Anywhere(Right right) -> unless(holds(right, "", null), right, "");
             case Need.Named(Right right, String agent) -> unless(holds(right, agent, null), right, " " + agent);

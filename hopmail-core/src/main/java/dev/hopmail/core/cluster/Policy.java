@@ -74,6 +74,12 @@ public record Policy(
         return RightGrant.holdersOf(client).flatMap(this::heldBy);
     }
 
+    /** Whether it signed on under other settings. The server that let it in may have an older map. */
+    public boolean endedSessionOf(Identity client) {
+        return !client.provider().isEmpty()
+                && (signOn == null || !signOn.fingerprint().equals(client.provider()));
+    }
+
     /** The same client, without the groups that have no grant. */
     public Identity essence(Identity client) {
         return client.inGroups(client.groups().stream()

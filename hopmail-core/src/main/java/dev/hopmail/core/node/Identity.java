@@ -8,13 +8,24 @@ import java.util.List;
  * Who a peer has proved to be.
  *
  * @param groups those that the company's provider names for a person
+ * @param provider the fingerprint of the sign-on settings by which a person was let in, or empty for the authority's certificate
  */
-public record Identity(Role role, String name, @Since(8) List<String> groups) {
+public record Identity(
+        Role role,
+        String name,
+        @Since(8) List<String> groups,
+        @Since(8) String provider) {
     /** What the name of a person who has signed on begins with. */
     public static final String PERSON = "user:";
 
+    public static final String SESSION_ENDED = "that session has been ended; sign on again with: hopmail login";
+
     public Identity(Role role, String name) {
         this(role, name, List.of());
+    }
+
+    public Identity(Role role, String name, List<String> groups) {
+        this(role, name, groups, "");
     }
 
     /** From READ to ADMIN, a role includes those before it. */
@@ -67,7 +78,11 @@ public record Identity(Role role, String name, @Since(8) List<String> groups) {
     }
 
     public Identity inGroups(List<String> others) {
-        return new Identity(role, name, others);
+        return new Identity(role, name, others, provider);
+    }
+
+    public Identity signedOnBy(String fingerprint) {
+        return new Identity(role, name, groups, fingerprint);
     }
 
     /** Why it is refused something that needs that role. */

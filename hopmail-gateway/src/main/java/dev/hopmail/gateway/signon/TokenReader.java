@@ -63,7 +63,7 @@ final class TokenReader {
                 || claims.getExpirationTime().toInstant().isBefore(Instant.now())) {
             throw new IllegalArgumentException("it has expired");
         }
-        Identity person = new Identity(Identity.Role.GRANTED, nameIn(claims), groupsIn(claims));
+        Identity person = new Identity(Identity.Role.GRANTED, nameIn(claims), groupsIn(claims), settings.fingerprint());
         return new Bearer(fitted(person, policy), claims.getExpirationTime().toInstant(), claims.getClaim("nonce"));
     }
 

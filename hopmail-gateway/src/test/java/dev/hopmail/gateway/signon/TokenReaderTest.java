@@ -37,10 +37,12 @@ class TokenReaderTest {
         key = new ECKeyGenerator(Curve.P_256).generate();
     }
 
+    private static SignOn settings(String nameClaim) {
+        return new SignOn(ISSUER, "hopmail", "grid", nameClaim, "groups", "openid", "");
+    }
+
     private TokenReader reader(String nameClaim) {
-        return new TokenReader(
-                new SignOn(ISSUER, "hopmail", "grid", nameClaim, "groups", "openid", ""),
-                new ImmutableJWKSet<>(new JWKSet(key.toPublicJWK())));
+        return new TokenReader(settings(nameClaim), new ImmutableJWKSet<>(new JWKSet(key.toPublicJWK())));
     }
 
     private static JWTClaimsSet.Builder claims() {
@@ -64,7 +66,11 @@ class TokenReaderTest {
     @Test
     void namesAPersonApartFromEveryClient() throws Exception {
         assertThat(person(claims().subject("admin").claim("groups", List.of("b", "a", 7, "bad\n"))))
-                .isEqualTo(new Identity(Identity.Role.GRANTED, "user:admin", List.of("a", "b")));
+                .isEqualTo(new Identity(
+                        Identity.Role.GRANTED,
+                        "user:admin",
+                        List.of("a", "b"),
+                        settings("sub").fingerprint()));
         assertThat(person(claims().subject("ana/x").audience("grid")).name()).isEqualTo("user:ana%2Fx");
     }
 

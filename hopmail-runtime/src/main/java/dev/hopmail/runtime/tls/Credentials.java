@@ -151,7 +151,8 @@ public final class Credentials {
                 .sorted()
                 .toList();
         boolean granted = roles.getFirst() == Identity.Role.GRANTED;
-        return new Identity(roles.getFirst(), names.getFirst(), granted ? groups : List.of());
+        return new Identity(
+                roles.getFirst(), names.getFirst(), granted ? groups : List.of(), Delegation.providerOf(certificate));
     }
 
     /** The {@linkplain dev.hopmail.core.cluster.Fence generation} of a server's certificate, or 0 if it names none. */

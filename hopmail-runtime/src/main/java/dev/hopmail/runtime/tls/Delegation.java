@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * client already, so this adds nothing to its power, and the authority's key stays off the servers.
  */
 public final class Delegation {
-    public static final String ENDED = "that session has been ended; sign on again with: hopmail login";
+    public static final String ENDED = Identity.SESSION_ENDED;
 
     static final Duration LONGEST = Duration.ofHours(12);
     static final String GROUP = "group:";
@@ -51,7 +51,7 @@ public final class Delegation {
                             key,
                             left.compareTo(LONGEST) < 0 ? left : LONGEST),
                     signer.key());
-            if (!Credentials.identityOf(own).equals(person)) {
+            if (!Credentials.identityOf(own).equals(person.signedOnBy(provider.fingerprint()))) {
                 throw new IllegalArgumentException("a certificate cannot hold the name or groups of " + person.name());
             }
             List<String> chain = new ArrayList<>();
@@ -90,6 +90,12 @@ public final class Delegation {
     /** Whether that certificate rests on that provider's word. */
     public static boolean restsOn(X509Certificate certificate, @Nullable SignOn provider) {
         return provider != null && providersOf(certificate).equals(List.of(PROVIDER + provider.fingerprint()));
+    }
+
+    /** As {@link Identity#provider}. */
+    static String providerOf(X509Certificate certificate) {
+        List<String> providers = providersOf(certificate);
+        return providers.isEmpty() ? "" : providers.getFirst().substring(PROVIDER.length());
     }
 
     private static List<String> providersOf(X509Certificate certificate) {

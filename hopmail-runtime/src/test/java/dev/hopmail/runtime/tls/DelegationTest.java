@@ -23,8 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DelegationTest {
     private static final SignOn PROVIDER = new SignOn("https://id.example", "a", "a", "sub", "groups", "openid", "");
-    private static final Identity ANA =
-            new Identity(Identity.Role.GRANTED, "user:ana,OU=admin", List.of("#1+OU=server", "admin", "é"));
+    private static final Identity ANA = new Identity(
+            Identity.Role.GRANTED, "user:ana,OU=admin", List.of("#1+OU=server", "admin", "é"), PROVIDER.fingerprint());
 
     @TempDir
     Path home;

@@ -22,6 +22,8 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.cluster.SignOn;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -29,6 +31,7 @@ import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -132,6 +135,23 @@ class RightsTest extends GrantedGrid {
 
         assertThatThrownBy(() -> grid.await(pause)).hasMessageContaining("lacks the right to operate");
         assertThat(grid.inspect().phase()).isEqualTo(AgentInfo.Phase.RUNNING);
+    }
+
+    @Test
+    void aSessionThatHasEndedIsRefusedWhicheverServerLetItIn() {
+        SignOn provider = new SignOn("https://id.example", "grid", "grid", "sub", "groups", "openid", "");
+        changePolicy(new RosterRequest.SetSignOn(provider));
+        grant("user:ana", "operate", "", "");
+        // No server of the simulator ends a session at its door, so each is like one whose map is old.
+        ClientNode ana = grid.cluster.connect(
+                grid.cluster.addClientMachine(),
+                Duration.ofSeconds(10),
+                new Identity(Identity.Role.GRANTED, "user:ana").signedOnBy(provider.fingerprint()));
+        grid.await(ana.pause(CREW));
+
+        changePolicy(new RosterRequest.SetSignOn(null));
+
+        assertDenied(ana.resume(CREW), "has been ended");
     }
 
     @Test
