@@ -166,3 +166,20 @@ These were read by someone who had not changed them.
 
 That reader changed `NeoScadaTest`, and nobody else has checked it. Its station answered every interrogation with "open", even after it had closed the switch. It now gives the true position, since the connector
 interrogates again when a report's time is old. No assertion changed.
+
+## Holds' loopholes, silent servers and the planner's figures
+
+A model that wrote none of these changes read their diffs.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `RestoredCommandsTest`, on a command that was under way at the cut | Stricter on safety, and rightly reversed | A command that ends as unknown where it was confirmed. It must now get no second attempt, and name the stop |
+| `HoldLoopholesTest`'s two former expected failures | Stricter | Nothing. Each must also name what stopped it, and five cases are new |
+| `SourceTest.soDoRecordsThatReachNoLeader` | Stricter | Nothing. The alert must also end |
+| `TailsAfterUpgradeTest.soItIsIfTheSourceWasForgottenBefore` | Stricter, with a gap | Nothing, since it was expected to fail. It adds later letters, so a backlog that ends with the forgotten source's records is no longer tried |
+| `SupervisorCallerTest` | **Weaker**, a little | A call that takes over 6 s because the roster's leader is one of the silent servers. That took 7.2 s, and nothing bounds it now. The limit and the seed are the same |
+| `BalancingTest.noHostIsShedToAnotherRegionsNearQuorum` | As strict | Goodput over 2,300. That line only shows that the depot was overloaded, which a p99 over 2 s shows as well. Its two real assertions are the same |
+| `PlacementPlannerTest`'s fixture | **Weaker**, by design | A depot that stays in another region, if that is near. The older cases also run with trouble that has lasted. No assertion changed, and eight cases are new |
+
+That reader added three routes to those that need no tag in `everyChangeNeedsATagUnlessALateCopyIsHarmless`, and nobody else has checked that.
+The two that sign on change nothing in the cluster. An approval names one command, and nothing takes it back, so a late copy can undo nothing.

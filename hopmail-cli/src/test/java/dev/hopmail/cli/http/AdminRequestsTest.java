@@ -57,6 +57,9 @@ class OrdersTest {
                 "placeHold",
                 "releaseHold",
                 "readFeedAfter",
+                "redeemSignOnCode",
+                "certifyPerson",
+                "approve",
                 "sendRecords");
         Json.MAPPER
                 .readTree(Contract.TEXT)
