@@ -159,8 +159,12 @@ public final class Main {
     }
 
     /** Most of a short command's time goes to building its parser and to initialising libraries, so those overlap. */
-    static CommandLine parser(String... args) {
-        boolean connects = named(args).stream().anyMatch(Main::connects);
+    private static CommandLine parser(String... args) {
+        if (Arrays.equals(args, new String[] {"--version"})) {
+            return Failures.reportedBy(new CommandLine(new Main()));
+        }
+        boolean connects =
+                !Arrays.asList(args).contains("--help") && named(args).stream().anyMatch(Main::connects);
         return connects ? HeadStart.during(() -> commandLine(args)) : commandLine(args);
     }
 
@@ -175,6 +179,7 @@ public final class Main {
         String name = args.length == 0 || args[0].equals("help") ? "" : args[0];
         return COMMANDS.stream()
                 .filter(command -> command.getAnnotation(Command.class).name().equals(name))
+                .limit(1)
                 .toList();
     }
 

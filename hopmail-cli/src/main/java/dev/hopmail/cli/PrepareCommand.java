@@ -24,10 +24,8 @@ final class PrepareCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "run this through the hopmail launcher, as a user who may write to its lib folder");
         }
-        output.progress("Rehearsing a small cluster, for under a minute");
-        Path work = Path.of(System.getProperty("java.io.tmpdir"));
-        Rehearsal.run(work);
-        CommandRehearsal.run(work);
+        output.progress("Rehearsing a small cluster, for about half a minute");
+        Rehearsal.run(Path.of(System.getProperty("java.io.tmpdir")));
         output.print(Map.of("archive", folder.toString()), "Saved the caches in " + folder);
         return 0;
     }

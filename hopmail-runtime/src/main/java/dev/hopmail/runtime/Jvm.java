@@ -26,9 +26,7 @@ public final class Jvm {
         /** Tens or hundreds of agents. */
         HOST,
         /** Thousands of agents. */
-        LARGE_HOST,
-        /** One that ends soon. */
-        COMMAND
+        LARGE_HOST
     }
 
     private Jvm() {}

@@ -18,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public enum StartCache {
     SERVER(Jvm.Profile.SERVER),
-    /** Serves long commands too, such as a backup. */
-    HOST(Jvm.Profile.LARGE_HOST),
-    COMMAND(Jvm.Profile.COMMAND);
+    /** Serves commands too. */
+    HOST(Jvm.Profile.LARGE_HOST);
 
     private final Jvm.Profile profile;
     private final String stem = name().toLowerCase(Locale.ROOT);
@@ -30,11 +29,7 @@ public enum StartCache {
     }
 
     static StartCache of(Jvm.Profile profile) {
-        return switch (profile) {
-            case SERVER -> SERVER;
-            case HOST, LARGE_HOST -> HOST;
-            case COMMAND -> COMMAND;
-        };
+        return profile == Jvm.Profile.SERVER ? SERVER : HOST;
     }
 
     public static @Nullable Path writableFolder() {
@@ -66,16 +61,6 @@ public enum StartCache {
                 "-XX:CICompilerCount=2");
     }
 
-    /** Runs a program to its end, and makes the cache from what that used. */
-    public void makeByRunning(Class<?> program, List<String> arguments, Path recordings)
-            throws IOException, InterruptedException {
-        String failure = failureOf(recordInto(recordings), program.getName(), arguments);
-        if (failure != null) {
-            throw new IOException("the rehearsal failed: " + failure);
-        }
-        makeFrom(recordings);
-    }
-
     /** Uses the fullest recording. */
     public void makeFrom(Path recordings) throws IOException, InterruptedException {
         Path recording;
@@ -101,14 +86,7 @@ public enum StartCache {
 
     /** Runs a JVM with those flags, and gives its output if it fails. */
     private @Nullable String failureOf(String... flags) throws IOException, InterruptedException {
-        return failureOf(List.of(flags), "-version", List.of());
-    }
-
-    private @Nullable String failureOf(List<String> flags, String mainClass, List<String> arguments)
-            throws IOException, InterruptedException {
-        List<Path> tools =
-                this == COMMAND ? List.of(Objects.requireNonNull(Jvm.lib()).resolve("tools/*")) : List.of();
-        List<String> command = Jvm.command(profile, flags, tools, mainClass, arguments);
+        List<String> command = Jvm.command(profile, List.of(flags), List.of(), "-version", List.of());
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(jvm.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         return jvm.waitFor() == 0 ? null : output.strip();
