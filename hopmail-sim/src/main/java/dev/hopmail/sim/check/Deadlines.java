@@ -5,6 +5,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Sites;
+import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -50,6 +51,9 @@ public final class Deadlines extends Checker {
     /** @param lagNanos how far {@code turn.now()} was behind the true start of its turn */
     private record Allowance(Kind kind, long recordedNanos, long beganNanos, long lagNanos, long nanos) {}
 
+    /** A depot's two members at the site that a failover left alone. */
+    private record Pair(long failover, int depot, List<String> members) {}
+
     private final World world;
     // By the number in the command, since a run that is thrown away can give its id to another.
     private final Map<Long, Allowance> proposed = new HashMap<>();
@@ -60,6 +64,8 @@ public final class Deadlines extends Checker {
     private final Set<SimMachine> hosts = new HashSet<>();
     private final Set<SimMachine> servers = new HashSet<>();
     private final Set<List<String>> memberships = new HashSet<>();
+    // Until when each may have been all of its depot.
+    private final Map<Pair, Long> aloneUntilNanos = new HashMap<>();
     private @Nullable SimCluster cluster;
 
     Deadlines(World world) {
@@ -126,7 +132,8 @@ public final class Deadlines extends Checker {
             noteCluster();
             long since = allowance.recordedNanos() - LEARNING_NANOS;
             require(
-                    memberships.stream().anyMatch(members -> mostRestarted(members, since)),
+                    Stream.concat(memberships.stream(), pairsAloneSince(since))
+                            .anyMatch(members -> mostRestarted(members, since)),
                     () -> outcome.id() + " lost its age, though no depot has had most of its servers restart");
         } else if (outcome.detail().startsWith(HostFrame.Performed.DEADLINE_PASSED)) {
             noteCluster();
@@ -155,14 +162,33 @@ public final class Deadlines extends Checker {
                     .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
                     .forEach(depot -> {
                         memberships.add(depot.members());
-                        // After a failover a depot has only that site's members.
-                        server.folder()
-                                .failovers()
-                                .failovers()
-                                .forEach(failover ->
-                                        memberships.add(Sites.of(server.map()).at(failover.site(), depot.members())));
+                        for (Failover failover : server.folder().failovers().failovers()) {
+                            List<String> pair = Sites.of(server.map()).at(failover.site(), depot.members());
+                            notePair(
+                                    new Pair(failover.number(), depot.id(), pair),
+                                    failover.rejoined() && hasBothSites(depot));
+                        }
                     });
         }
+    }
+
+    private void notePair(Pair pair, boolean ended) {
+        aloneUntilNanos.merge(pair, ended ? world.now() : Long.MAX_VALUE, Math::min);
+    }
+
+    private boolean hasBothSites(ClusterMap.Group depot) {
+        return cluster != null
+                && cluster.leader(depot.id())
+                        .map(leader -> leader.member().siteReport().log())
+                        .filter(log -> log.settled() && log.former().isEmpty())
+                        .filter(log -> log.voters().size() == Sites.GROUP_SIZE)
+                        .isPresent();
+    }
+
+    private Stream<List<String>> pairsAloneSince(long since) {
+        return aloneUntilNanos.entrySet().stream()
+                .filter(pair -> pair.getValue() >= since)
+                .map(pair -> pair.getKey().members());
     }
 
     private boolean mostRestarted(List<String> members, long since) {
