@@ -183,3 +183,16 @@ A model that wrote none of these changes read their diffs.
 
 That reader added three routes to those that need no tag in `everyChangeNeedsATagUnlessALateCopyIsHarmless`, and nobody else has checked that.
 The two that sign on change nothing in the cluster. An approval names one command, and nothing takes it back, so a late copy can undo nothing.
+
+## Two sites
+
+A model that wrote none of these changes traced them. Nobody else has checked its repair.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `Deadlines`, which counts a failed-over site's pair as a depot's members | **Weaker** than it had to be, now mended | A command that loses its age when both members of a pair restart, as the manual says. The pair counted for the whole run, and now only until its depot has both sites again. None of 140 seeds needed this excuse, so it is untested |
+| `TwoSitesSimulation`, which waits 10 s after healing | As strict on safety, **weaker** on time alone | Recovery has those seconds more. With 2 s, seed 414 had its calm failover refused: a stale `PollAnswer` from the lost site arrived 3 s into the cut. The simulator repeats frames up to 10 s late, so that refusal was right |
+| `TwoSitesSimulation`, which rests again before it compares replicas | As strict | Nothing. The rest takes no time unless something is unfinished, and `Simulation` has the same one |
+
+The author's two failing seeds were not recorded, so the failure was sought again. Without that rest, 2 of 140 seeds (1043 and 1085) failed. In both, one member of the roster had applied an entry that the other three held and had yet to apply.
+A comparison that was forced at the next such moment failed in 51 seeds. In every seed, the members agreed once they had applied the same entries.
