@@ -107,9 +107,13 @@ function start(caller: Caller): void {
   fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), stopButton(caller), who), banner, main);
 
   const feed: Feed = new Feed((trouble) => {
-    banner.textContent = trouble && `${CAUSES[feed.cause].banner}, so what you see is out of date. ${trouble}`;
-    if (trouble && feed.cause === "sign-in") {
-      void offerSignOn(banner);
+    const words = trouble && `${CAUSES[feed.cause].banner}, so what you see is out of date. ${trouble}`;
+    // A button that each poll replaced would lose clicks.
+    if (banner.firstChild?.textContent !== words || !banner.querySelector("button")) {
+      banner.textContent = words;
+      if (trouble && feed.cause === "sign-in") {
+        void offerSignOn(banner);
+      }
     }
     document.body.classList.toggle("stale", trouble !== "");
   });
