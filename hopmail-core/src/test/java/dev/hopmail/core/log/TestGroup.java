@@ -43,6 +43,7 @@ final class TestGroup {
     final Map<Class<?>, LogFrame> lastSent = new HashMap<>();
     List<String> aim;
     long aimVersion;
+    boolean awaitsFirst;
     int chunkValues = 16;
     int largestFrameBytes;
     Predicate<LogFrame> dropped = _ -> false;
@@ -92,7 +93,7 @@ final class TestGroup {
     }
 
     MembershipGoal goal() {
-        return new MembershipGoal(aim, aimVersion, aimVersion > 0);
+        return new MembershipGoal(aim, aimVersion, aimVersion > 0, awaitsFirst, SiteRule.NONE);
     }
 
     void after(long nanos, Runnable task) {
