@@ -27,3 +27,19 @@ So a leader bears a machine about a third slower than before. Past that the mess
 - Gaps over 40 ms bring back TCP's bare acknowledgments, which the simulator lacks. So a threefold gap saves about half of a host's segments, and fewer of a trunk's.
 - A leader with few links does not stretch. Its packets are full already.
 - The stretch passes the operator's budget. The alternative is a timer that waits for seconds.
+
+## On real processes
+
+`substations.toml` ran on one machine of 32 cores, alternately with `c7d3a3da`. The later build is `fc4efe82`, which also has cheaper hosts and keeps spare log files, so this is not the stretch alone.
+The hypervisor withheld more time from the earlier build's first two runs than from the later one's, so only the third pair is fair.
+
+| | `c7d3a3da` | `fc4efe82` |
+|---|---|---|
+| Seconds withheld from the machine | 450, 232, 1 | 175, 45, 1 |
+| Servers' µs a message | 87, 73, 80 | 72, 72, 72 |
+| Segments a message | 1.16, 1.14, 1.59 | 1.21, 1.23, 1.31 |
+| p50, ms | 1,085, 191, 53 | 88, 76, 68 |
+| p99.9 | 33,260, 11,198, 172 | 362, 191, 166 |
+
+On a quiet machine that is a tenth less CPU and half of 0.6.0's 2.6 segments, for 15 ms more at the median. The goals of 45 µs and a p99.9 of 100 ms are still missed.
+[The grid](where-time-goes.md#each-setting-by-itself) has the stretch by itself.
