@@ -153,6 +153,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Keeping the record check true](record-check.md) |
 | | [The record check meets declared sources and deadlines](record-check-of-declarations.md) |
 | | [The record check meets holds and tails](record-check-of-holds-and-tails.md) |
+| | [The record check meets rights, spools and two sites](record-check-of-rights-and-sites.md) |
 | | [Dispatchers and cascades](dispatchers-and-cascades.md) |
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
