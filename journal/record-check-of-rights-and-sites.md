@@ -31,6 +31,7 @@ Each had four shared cores, where the check asks for seven. So each dealt only a
 | `1ac75165` | `sites` | 80705 | | | None. It was stopped before its cluster started, for lack of time |
 | `1ac75165` | `sites` | 80706 | `site_cut_off` | 34,907 | Passed |
 | `402838f0` | `default` | 80707 | `clock_jump`, `move_hosts`, `starve`, `trust_disk` | 44,916 | Passed |
+| `780b95b4` | `sites` | 80708 | `site_burns` | | None. It was stopped just after its restore, for lack of time |
 
 No run showed a lost, doubled or reordered message, event or command. No rule was loosened.
 
@@ -56,3 +57,8 @@ The agent asked for that host again and arrived. Word of the failure and of the 
 
 The judge excuses that only if the refusal names the host that the agent was on. This one said that "only a crash or a drain took its agent there", which was true before the second hop and not after it.
 So by the record the product was right, and the command never acted. The rule was left as it is, and can fail a run this way again.
+
+## Seed 80708: stopped early
+
+One site lost both its disks, and rejoined after the failover. The run came to rest, was restored and came to rest again, but was stopped while it tried a device afterwards.
+Its record was judged all the same. 62 lines held, among them those on loss. F4 failed, since feeds' readers lacked records of that last try, which they had had no time to read.
