@@ -196,3 +196,31 @@ A model that wrote none of these changes traced them. Nobody else has checked it
 
 The author's two failing seeds were not recorded, so the failure was sought again. Without that rest, 2 of 140 seeds (1043 and 1085) failed. In both, one member of the roster had applied an entry that the other three held and had yet to apply.
 A comparison that was forced at the next such moment failed in 51 seeds. In every seed, the members agreed once they had applied the same entries.
+
+## Scripts that arrange their leaders, and the last changes
+
+A model that wrote none of these changes read their diffs, and ran nothing. It also searched each commit of this work for deleted cases.
+It found only those of `RenewalTest`, which are back, and the renamed one of `RestoredCommandsTest`.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `everyChangeNeedsATagUnlessALateCopyIsHarmless`, for the three routes of many lanes | **Weaker**, by accident, and still open | Two routes in `openapi.json` have the id `closeLanes`, which OpenAPI forbids. So the exemption also covers `POST /v1/agents/{agent}/close-lanes`. That order still needs its tag, but this test no longer demands it. The three new routes are rightly exempt |
+| The same test, for sign-on and approvals | As strict | Nothing. The three routes are new |
+| `HopCrashTest` | As strict on mail and copies, **weaker** on leaders | A lead that never returns to its first member. Two of the three leaders may then be on one server, so a case may kill both. `SlowServerTest` has leads that return |
+| `arrange_leaders`, and the scripts that use it | As strict on their verdicts | A cluster whose leaders do not settle where the script needs them. It now restarts a server, up to eight times, where it ended with an error. The conditions on the leaders are the same |
+| `agent-parked-on-removed-host` | As strict | It always makes two rounds. It made one to three, as the leaders allowed |
+| `leader_of`, `leaders` and `children` | As strict | A group with no leader for a moment, or a thread that ends while it is listed. No verdict rested on either |
+| `full-disks-miss-the-switch` | As strict on the switch, **weaker** on the stop, and still open | A restore that leaves no stop, since the release need no longer succeed. That undoes the verdict of "stricter" above. `hold-outlasts-faults` demands the stop after an ordinary restore |
+| `running-host-finds-restored-cluster` | **Weaker** on time alone | An old cluster that has a group with no leader for up to 10 s more. One that has stopped for good still fails |
+| `hold-outlasts-faults` | Stricter | Nothing. It can no longer take the last command's outcome for this one's |
+| `python-client-outlasts-servers`, `one-of-two-sites-is-lost`, `TwoSitesTest`, `DelegationTest`, `TokenReaderTest` | Stricter | Nothing. Each gains a step or a field that is compared |
+| `ConnectorsTest`, `NeoScadaTest` | As strict | Nothing. Two messages list more, and the station tells the truth |
+| `RaftSimulationTest` | Stricter | Nothing. The first thousand seeds are the same, and 143 more have leaders that await their successors |
+| The repair of `Deadlines`, for a site's pair | Stricter than before the repair | Nothing at one site. It notes that both sites are back only when it next sees a command, so the excuse may end a little late |
+| The simulator's `HoldsStop` and `Progress` | Stricter, and as strict | Nothing. A release may fire no command that waited. Only the run at two sites passes over a lost region |
+| The record check's judge of holds | Stricter | Nothing. E28 is the same, and pending holds and releases are now judged too |
+| `FleetFailoverTest` | **Weaker** | Hosts that are not ready within its 10 s. It now times only the failover command |
+| `RelaysTest` | **Weaker**, a little | It runs at half the load, and so asks for half as many relayed frames. Its limit on delay is the same, and three cases are new |
+| `UnevenProcessorsTest`, in its long form | **Weaker** on time, by design | A lead that goes back after ten minutes, as [placement](placement.md) decided |
+| `LargeSnapshotTest`, `RestoreRulesTest`, `UnboundAgentsTest`, `CertificateDoorTest`, `RecordCheckerTest`, `KeptCluster`, `TestGroup`, `SiteRig` | As strict | Nothing. They follow new signatures |
+| `FrozenFormatsTest` | As strict | Nothing. Only the listing of level 8 changed, which is unreleased |
