@@ -48,7 +48,7 @@ class OrdersTest {
                 "closeLane",
                 "openLanes",
                 "sendToLanes",
-                "closeLanes",
+                "closeManyLanes",
                 "send",
                 "sendBatch",
                 "revoke",
