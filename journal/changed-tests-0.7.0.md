@@ -210,7 +210,7 @@ It found only those of `RenewalTest`, which are back, and the renamed one of `Re
 | `arrange_leaders`, and the scripts that use it | As strict on their verdicts | A cluster whose leaders do not settle where the script needs them. It now restarts a server, up to eight times, where it ended with an error. The conditions on the leaders are the same |
 | `agent-parked-on-removed-host` | As strict | It always makes two rounds. It made one to three, as the leaders allowed |
 | `leader_of`, `leaders` and `children` | As strict | A group with no leader for a moment, or a thread that ends while it is listed. No verdict rested on either |
-| `full-disks-miss-the-switch` | As strict on the switch, **weaker** on the stop, and since mended | A restore that left no stop. The release must now succeed once again, in any poll. `hold-outlasts-faults` demands the stop after an ordinary restore |
+| `full-disks-miss-the-switch` | As strict on the switch, **weaker** on the stop, and since mended | A restore that left no stop. `hold list` must now show the stop before it is released. `hold-outlasts-faults` demands the stop after an ordinary restore |
 | `running-host-finds-restored-cluster` | **Weaker** on time alone | An old cluster that has a group with no leader for up to 10 s more. One that has stopped for good still fails |
 | `hold-outlasts-faults` | Stricter | Nothing. It can no longer take the last command's outcome for this one's |
 | `python-client-outlasts-servers`, `one-of-two-sites-is-lost`, `TwoSitesTest`, `DelegationTest`, `TokenReaderTest` | Stricter | Nothing. Each gains a step or a field that is compared |
