@@ -148,3 +148,8 @@ The logs showed two faults of placement, which `UnevenProcessorsTest` now has. B
 - **A leader needs about 2.2 cores, and the tunnel takes over half of them.** A machine with one core withheld cannot lead, and a sixth of the machines were like that at any time. With 140 depots on 200 servers, and 160 in the blackout, placement has almost no slack.
 - **Which machines are slow changes within minutes.** Withheld time correlates at 0.8 with that of 20 s before, and at 0.4 with that of three minutes before. It also rises once a machine leads. Placement takes about ten seconds to notice. One depot in 140 that is behind for a seventh of the time already sets the p99.9.
 - **The typical message spends about 45 ms in gaps,** which is the price of halving its packets. So it cannot come within twice the floor's 27 ms while packets cost 60 µs each.
+
+## The questions of the third run
+
+1. Do the two fixes to placement end the tail after the blackout, and shorten the calm one? Only 200 uneven machines show which of them turn slow, and how fast.
+2. What keeps the driver's clients busy for 35 s after the blackout? They have lines to 180 groups and 411,000 calls, which no run on one machine has. The driver runs with a flight recording.
