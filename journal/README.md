@@ -22,17 +22,18 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Eras](eras.md) |
 | | [A restore shuts out every server that took no part](shutting-out.md) |
 | | [Locked devices](locked-devices.md) |
+| | [Only proof frees a device](proof-of-locks.md) |
 | | [The steady clock](steady-clock.md) |
 | | [One loop reviews changed agents](one-review-loop.md) |
-| | [Moving hosts between districts](moving-hosts.md)
-| | [Bulletins of arrivals](bulletins.md)
-| | [Backlog goes to a file that is only a cache](spill-file.md)
-| | [Pressure falls where work enters](pressure-at-the-source.md)
-| | [Retired names on disk](retired-names.md)
+| | [Moving hosts between districts](moving-hosts.md) |
+| | [Bulletins of arrivals](bulletins.md) |
+| | [Backlog goes to a file that is only a cache](spill-file.md) |
+| | [Pressure falls where work enters](pressure-at-the-source.md) |
+| | [Retired names on disk](retired-names.md) |
 | | [Failing over between two sites](two-sites.md) |
-| | [Groups of four and six](even-groups.md)
-| | [Repairing a lost region](lost-regions.md)
-| | [Near quorums](near-quorums.md)
+| | [Groups of four and six](even-groups.md) |
+| | [Repairing a lost region](lost-regions.md) |
+| | [Near quorums](near-quorums.md) |
 | | [Tags and broadcast](broadcast.md) |
 | | [History is mail to the agent's home](feeds.md) |
 | | [The map travels as edits](map-edits.md) |
@@ -51,11 +52,11 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Overload](overload.md) |
 | | [A server's memory budget](memory-budget.md) |
 | | [What a message costs](cost-of-a-message.md) |
-| | [Typed state that costs what changed](typed-state.md)
-| | [One clocked loop for a light server](clocked-loop.md)
-| | [Fewer disk bytes](disk-bytes.md)
-| | [Finding agents without walking them](agent-directory.md)
-| | [A full restart](full-restart.md)
+| | [Typed state that costs what changed](typed-state.md) |
+| | [One clocked loop for a light server](clocked-loop.md) |
+| | [Fewer disk bytes](disk-bytes.md) |
+| | [Finding agents without walking them](agent-directory.md) |
+| | [A full restart](full-restart.md) |
 | | [The fleet at `d06e631`](fleet-0.3.0.md) |
 | | [Runs on many machines](fleet-runs.md) |
 | | [What idle hosts and groups cost](idle-cost.md) |
@@ -67,10 +68,6 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The figures of 0.3.0 and 0.4.0](figures-0.4.0.md) |
 | | [The figures of 0.5.0](figures-0.5.0.md) |
 | | [The storm's tail](storm.md) |
-| | [Every fault script, before 0.5.0](all-fault-scripts.md) |
-| | [A review of the tests that changed for 0.6.0](changed-tests-0.6.0.md) |
-| | [A review of the tests that changed for 0.7.0](changed-tests-0.7.0.md) |
-| | [Races in CI, and its time](races-in-ci.md) |
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |
@@ -121,9 +118,13 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Checking reused memory and the new defaults](checking-reused-memory.md) |
 | | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
+| | [Every fault script, before 0.5.0](all-fault-scripts.md) |
+| | [A review of the tests that changed for 0.6.0](changed-tests-0.6.0.md) |
+| | [A review of the tests that changed for 0.7.0](changed-tests-0.7.0.md) |
+| | [Races in CI, and its time](races-in-ci.md) |
 | | [Checks side by side](parallel-checks.md) |
 | | [Thousands of hosts on one machine](shared-processes.md) |
-| **Correctness** | [One file for each bug that was fixed](bugs) |
+| **Correctness** | [One file for each bug, by subject](bugs/README.md) |
 | | [What the fixes cost together](cost-of-fixes.md) |
 | | [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) |
 | | [Leads that are still open in 0.6.0](leads-0.6.0.md) |
@@ -138,6 +139,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Bad disks and witnesses](witnesses.md) |
 | | [Getters of transient fields](transient-getters.md) |
 | | [The order of hash tables](order-of-hash-tables.md) |
+| | [Limits under stress](limits-under-stress.md) |
 | | [Past the memory limits](past-the-memory-limits.md) |
 | | [One pool of bytes for each process](byte-pool.md) |
 | | [Parcels that stream](streamed-parcels.md) |

@@ -99,7 +99,7 @@ A third model, which wrote none of these changes, read them. It ran what the tab
 | A restore relies on your word | Sound: off and cut off give the same silence |
 | Raw bytes can be misread | Sound: both runs leave the same snapshot |
 | One device can pass for two | Sound only if two devices of one name must both be served. Refusing the second for good would double nothing. The case from before finalising has no failing test. It is a bug again |
-| An agent can wait for room | It had none. [One is written now](bugs/timer-waits-behind-held-timer.md) |
+| An agent can wait for room | It had none. [One is written now](bugs/memory/timer-waits-behind-held-timer.md) |
 | A new depot needs its first servers | It had none, and a depot that holds nothing could be founded anew. It is a bug again, with an expected failure |
 
 ### A second reading of the checks that were made strict again
@@ -185,4 +185,4 @@ A model that wrote neither judged them by reading, and ran neither.
 | Test | Verdict | What passes that did not |
 |---|---|---|
 | `backup-killed-or-damaged`, which now counts `.trail` files | As strict | A backup with a trail beside its snapshot, as the format has it. Any other extra file still fails. Each trail gets all four harms, so one that no manifest lists fails too, except with `--control`. Nothing makes a run have a trail, so a fast one tests none |
-| `EnumLabelsTest`, without `ViaInterface` since `c85dabea` | **Weaker**, with a fix that was undone | An interface's reader that gives another constant after a change of labels. That is [a known issue](bugs/labels-change-enum-behind-interface.md) again. Its script is expected to fail, and CI's turn leaves it out. The two new cases are of converters, and do not replace it |
+| `EnumLabelsTest`, without `ViaInterface` since `c85dabea` | **Weaker**, with a fix that was undone | An interface's reader that gives another constant after a change of labels. That is [a known issue](bugs/values/labels-change-enum-behind-interface.md) again. Its script is expected to fail, and CI's turn leaves it out. The two new cases are of converters, and do not replace it |

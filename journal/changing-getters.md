@@ -1,6 +1,6 @@
 # A field that became a changing getter
 
-**Found by** a model, as tester of the fixes to values. It is [fixed for state](bugs/changing-getter-hides-stored-field.md) that 0.4.0 has written.
+**Found by** a model, as tester of the fixes to values. It is [fixed for state](bugs/values/changing-getter-hides-stored-field.md) that 0.4.0 has written.
 `faults/values/changing-getter-hides-mailed-field` shows what is left: in a message, or in state that 0.3.0 wrote, a value is passed over if its class has
 only a getter of that name, and the getter reads a clock, a random number, a counter or a transient field.
 

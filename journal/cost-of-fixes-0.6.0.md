@@ -15,7 +15,7 @@ taskset -c 0-15 scripts/measure --warmup 14 --duration 12 workloads/chains.toml
 | Seconds that its cores waited for the hypervisor | 26.1; 0.3; 0.6 | 6.9; 37.0; 1.2 |
 
 The bench's five checks held in each. The median CPU is 19% higher, and the quietest pair's 12%. That was not profiled. The likeliest cause is
-[the look at every letter's lane](bugs/handler-gets-message-that-its-state-holds.md). `peak-kill.toml` was not run.
+[the look at every letter's lane](bugs/mail/handler-gets-message-that-its-state-holds.md). `peak-kill.toml` was not run.
 
 ## With the later fixes
 
@@ -61,7 +61,7 @@ The two runs that used all 30 s failed the bench's fifth check. They were not fo
 ## Followed until they drained
 
 `peak-kill.toml` ran six times with `--until-drained`, scaled down to 12 hosts, on 10 or 12 cores that other work crowded. **Every run drained, and the five checks held.** The first four were of `e09c2fb5`.
-The last two had [a fix](bugs/repeated-letter-gets-no-answer.md). In the last three, agents hopped every 12 s.
+The last two had [a fix](bugs/mail/repeated-letter-gets-no-answer.md). In the last three, agents hopped every 12 s.
 
 | Agents | `--rate-scale` | Warm-up and load, s | Deepest backlog, millions | Applied while draining, thousands a second | Backlog ÷ that rate, s | Settled after, s |
 |---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@ While memory is short, a turn that answers an agent with several small messages 
 free the memory. In a cascade all of that mail multiplies too. Only running a sender's message tells which, and that costs a load of the agent.
 
 So such an agent first waits whole, and then may pass over eight more senders every 10 s (`PassQuota`). By then a cascade's outboxes are past their allowances, and no load
-lets a burst through. [The bug](bugs/dispatcher-of-small-jobs-deadlocks.md) has the costs.
+lets a burst through. [The bug](bugs/memory/dispatcher-of-small-jobs-deadlocks.md) has the costs.
 
 These are runs of the 30 agents of `MemoryBudgetTest.aCascadeStopsShortOfTheBudget`, on a budget of 8,192 KiB, at two or three starting times.
 

@@ -115,7 +115,7 @@ million messages a second, and which bounds do those differences break?
 The simulator counts frames at this size, but not their cost. `grid-agents.toml` has the agents, but neither the hosts nor the servers. 20,000 hosts alone need 2.2 TiB and 590 cores. So this is
 `grid.toml` by the manual's sizing: 200 servers of 4 cores and 150 hosts' machines of 8.
 
-Two changes shorten the time for which the machines are held. Start caches are made once and copied, which was unsafe while [they held machine code](bugs/start-cache-holds-machine-code.md). And servers' machines check the record,
+Two changes shorten the time for which the machines are held. Start caches are made once and copied, which was unsafe while [they held machine code](bugs/operations/start-cache-holds-machine-code.md). And servers' machines check the record,
 since hosts' machines would have needed 30,000 network paths that nothing else uses.
 
 ### The first run

@@ -20,7 +20,7 @@ So 2.5 s would have to do for the replay, loading 30,000 agents and the backlog.
 | Change | Result |
 |---|---|
 | A replay reads up to 2 MiB at once, into memory that is used again. It had allocated, zeroed and copied three times the bytes that it wanted | No gain shown. A third of the load on five busy cores recovered in 19.5 s, against 17.1 and 17.8 on an earlier commit. It has not run on free cores |
-| [A leader sends heartbeats from within its passes over its agents](bugs/large-depot-deposes-each-leader.md) | See below |
+| [A leader sends heartbeats from within its passes over its agents](bugs/operations/large-depot-deposes-each-leader.md) | See below |
 | Homes replay on threads of their own, and not on the exchange's | Not measured by itself |
 
 All servers were killed and restarted with 1.55 million idle agents, in three depots on six hosts, on five cores. There was one run of each, and other changes to the depots lie between them.

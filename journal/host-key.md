@@ -1,7 +1,7 @@
 # What one host's key can do
 
 [security.md](../docs/operating/security.md#a-hosts-key) lists what it can and cannot do. A model, as tester, found that the second
-list holds, except that [the limit on drains was loose](bugs/drain-limit-allows-twenty.md). This is why the first list stays.
+list holds, except that [the limit on drains was loose](bugs/access/drain-limit-allows-twenty.md). This is why the first list stays.
 
 ## It acts as its agents
 

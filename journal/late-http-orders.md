@@ -6,8 +6,8 @@ A purge that a line held up acted after a later purge had been answered, and dro
 ## Why guessing failed
 
 A gateway used to learn the count of orders itself, and then asked whether its caller still waited. It watched for
-[a hang-up](bugs/frozen-gateway-purges-later-mail.md), then for [a freeze of its own](bugs/unheard-hang-up-purges-later-mail.md), and then for
-[pipelined requests](bugs/pipelined-openings-are-refused.md). None of that can see a request that a line or a proxy delivers late. The server then sees just
+[a hang-up](bugs/mail/frozen-gateway-purges-later-mail.md), then for [a freeze of its own](bugs/mail/unheard-hang-up-purges-later-mail.md), and then for
+[pipelined requests](bugs/mail/pipelined-openings-are-refused.md). None of that can see a request that a line or a proxy delivers late. The server then sees just
 what it would from a caller that has only now sent its order, so only the request can tell them apart.
 
 ## Options
@@ -27,7 +27,7 @@ ahead of another's, so a bare count could match by chance, even later.
   the first answer would leave its old posts unfenced. Only an `Idempotency-Key` marks a repeat.
 - **A move that the leader refuses by its map** was not counted, so a copy could act once the host was back in service. The
   gateway now has the refusal counted, with the verb `DECLINE`.
-- **`trust-disk`** cannot use the count of a roster that may be stalled, so it [names a boot](bugs/late-word-trusts-later-boot.md).
+- **`trust-disk`** cannot use the count of a roster that may be stalled, so it [names a boot](bugs/log/late-word-trusts-later-boot.md).
 - **Adding a server** was two orders, which one tag cannot cover. It is now one.
 - **The console** uses the tag that it had read before the click. One fetched after the click could be held up too.
 

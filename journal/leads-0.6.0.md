@@ -6,7 +6,7 @@ Models noted these while testing or fixing. None has a test, so none is among th
 
 | Lead | Could cause |
 |---|---|
-| [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md) | Reinstalled servers that serve callers |
+| [A group with no leader keeps no count of hosts](bugs/log/emptied-servers-serve-again.md) | Reinstalled servers that serve callers |
 | A bridge's list of skips keeps only the highest position | A restarted counter's messages are skipped. Ended in 0.7.0, where the list is kept for each boot |
 | A full pool of the gateway's clients cuts a replay short | Delivered records answered `too-old`. [Ended](source-epochs.md) in 0.7.0 |
 | At level 6, a roster member of 0.6.0 copies a lost command's lock to the device's new host, and one of 0.5.0 does not | A lock that only some leaders show |

@@ -34,7 +34,7 @@ the line says.
 | Where locks are kept | In the roster's state. A host asks only about a command that its last answer does not allow | In the map: each of 5,000 reports would be a new map for every server. On the host alone: one that lost its disk a year after a restore could not tell that from losing it before its report, and would lock everything |
 | How a host hears of an unlocking | With its next command for that device | Polling: a shared connector is locked on every host at once |
 | The cut number in a line | That of the entry that released the command | The leader's current one: it would lock devices whose commands the backup has |
-| A disk that cannot be written | The command goes [once the roster knows](bugs/unreported-gap-hides-a-command.md) that the record has a gap | Holding the command: a failed memory card would stop a substation |
+| A disk that cannot be written | The command goes [once the roster knows](bugs/restore/unreported-gap-hides-a-command.md) that the record has a gap | Holding the command: a failed memory card would stop a substation |
 | A torn last block | The record begins again there | Dropping the block: it looks just like a synced block that has rotted |
 | What a lock covers | A device's name on one host, under any local connector | The name on every host: `breaker-1` is another device at each substation |
 | A second upgrade from older folders | Locks the hosts that sent commands since the first | Locking everything: most such upgrades follow a rollback on which nothing was sent |

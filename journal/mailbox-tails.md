@@ -1,7 +1,7 @@
 # A hop that costs the same whatever waits
 
 **Problem.** Each hop between depots copied the whole mailbox through the new depot's log. An agent that needs a hop for every few messages therefore paid the square of its backlog.
-0.6.0 only [capped the mailbox](bugs/hopping-agent-never-catches-up.md) of such an agent at 625 messages, which did nothing for what had gathered while it was away.
+0.6.0 only [capped the mailbox](bugs/memory/hopping-agent-never-catches-up.md) of such an agent at 625 messages, which did nothing for what had gathered while it was away.
 
 **Decision.** A parcel carries the head of the mailbox. The rest stays behind as a numbered segment, and is fetched in order. [The manual](../docs/internals/tails.md) has the mechanism.
 

@@ -1,6 +1,6 @@
 # A repeat whose collection iterates in another order
 
-A lane knows a Java caller's repeat by its bytes. [Collections that each JVM orders anew are sorted](bugs/repeat-after-restart-is-called-reuse.md). These are not, so their repeat can get `NUMBER_REUSED` though the message is saved:
+A lane knows a Java caller's repeat by its bytes. [Collections that each JVM orders anew are sorted](bugs/values/repeat-after-restart-is-called-reuse.md). These are not, so their repeat can get `NUMBER_REUSED` though the message is saved:
 
 - A `HashMap` or `HashSet` of strings or numbers that was filled in another order, as from a `Map.of`, or has another capacity. [`refilled-hash-map-is-called-reuse`](../faults/values/refilled-hash-map-is-called-reuse) shows it.
 - A `Map.of` that the caller logs as JSON, and repeats from that log as a `LinkedHashMap`. [`repeat-from-own-log-is-called-reuse`](../faults/values/repeat-from-own-log-is-called-reuse) shows it. **The sorting caused this**, and was kept since the plain repeat that it mends is the likelier.

@@ -4,7 +4,7 @@ Each was a lead from reading the code, or was seen once. A model tried them, on 
 
 ## Long keys were not paced
 
-It is [fixed](bugs/long-keys-are-not-paced.md).
+It is [fixed](bugs/memory/long-keys-are-not-paced.md).
 
 ## A rewrite ends a host of 64 MiB
 
@@ -16,7 +16,7 @@ Turns left only a sixteenth of the heap, here 4 MiB, for the host itself. It is 
 ## Depots that grow at once
 
 `MemoryLimitsTest.soDoDepotsThatGrowAtOnce`. An agent in each of six depots added 7 MiB at the same moment, and a simulated server came to hold 56 MiB of a budget of 32. A second apart they stayed within it.
-Each leader takes the same spare room before it hears of the others. [Real servers have not shown it](bugs/depots-fill-a-server-that-is-down.md). Depots now [take the last room in turn](pressure-at-the-source.md#what-went-wrong-on-the-way), and the test passes.
+Each leader takes the same spare room before it hears of the others. [Real servers have not shown it](bugs/memory/depots-fill-a-server-that-is-down.md). Depots now [take the last room in turn](pressure-at-the-source.md#what-went-wrong-on-the-way), and the test passes.
 
 ## An agent that only passes mail on
 

@@ -7,12 +7,12 @@ Its README lists what it excuses.
 Four models worked on it in turn. Each reader found rules that accepted too much, such as a refused move that adopted a host. Each also met right behaviour
 that the judge called wrong, such as a crash that took an agent to the very host that it had asked for. Those failed records were judged again, and not run again.
 
-Its runs found [a put-off timer that cost commands](bugs/put-off-timer-refuses-commands.md) and [a parked agent that no list showed](bugs/parked-agent-is-not-listed.md).
+Its runs found [a put-off timer that cost commands](bugs/commands/put-off-timer-refuses-commands.md) and [a parked agent that no list showed](bugs/operations/parked-agent-is-not-listed.md).
 None showed lost, doubled or reordered mail. Two early runs stalled on an overloaded machine, and that cause was not proved.
 
 ## Five layouts on eight cores
 
-Seed 1701, which had [stalled in four layouts](bugs/record-check-passes-broken-records.md#stalls) on four crowded cores, ran again on `4476797a`, for 210 s in each, on eight cores of its own.
+Seed 1701, which had [stalled in four layouts](bugs/mail/record-check-passes-broken-records.md#stalls) on four crowded cores, ran again on `4476797a`, for 210 s in each, on eight cores of its own.
 
 | Layout | Result |
 |---|---|
@@ -25,7 +25,7 @@ The same run on `a8ef242f`, again on eight cores of a busy machine, stalled nowh
 | Layout | Result | Acknowledged | Agents' mail | Commands | Faults | Slowest recovery |
 |---|---|---|---|---|---|---|
 | `default` | Passed | 75,234 | 110,701 | 8,476 | 60 | 15 s |
-| `district1` | **Failed** through [a mistake of the judge](bugs/judge-takes-old-hop-failure.md). The mended judge passes that record | 71,008 | 64,447 | 7,831 | 58 | 41 s |
+| `district1` | **Failed** through [a mistake of the judge](bugs/commands/judge-takes-old-hop-failure.md). The mended judge passes that record | 71,008 | 64,447 | 7,831 | 58 | 41 s |
 | `five` | Passed | 89,815 | 77,876 | 9,260 | 66 | 86 s |
 | `short` | Passed | 82,841 | 120,980 | 9,769 | 56 | 27 s |
 | `wide` | Passed | 86,995 | 82,979 | 10,535 | 47 | 44 s |
@@ -71,9 +71,9 @@ The seed was chosen once, and each layout ran once, on `c7b9cf35`, on a busy mac
 The first three each restored their last cut. It lacked nothing that had been acknowledged, no device was operated again, and all 63 plants were caught. No run halted a group, or locked a device before its restore. `five` was not run.
 
 In `district1` an agent asked for a host that was down, heard that the hop had failed, and had three commands refused for that. Three seconds later it recorded a command and a read, just as a drain took it
-to that very host. Both were performed there. That is the host that they were bound to, and their outcomes were true, but [the manual](../docs/developing/devices.md#where-a-command-acts) says that they are refused. It [has since been fixed](bugs/hop-overtakes-refusal.md).
+to that very host. Both were performed there. That is the host that they were bound to, and their outcomes were true, but [the manual](../docs/developing/devices.md#where-a-command-acts) says that they are refused. It [has since been fixed](bugs/commands/hop-overtakes-refusal.md).
 
-In `wide` five servers and six hosts shared four cores. The first agent that the stall named was running and hopping about once a second, with 1,932 messages waiting, like [earlier stalls](bugs/record-check-passes-broken-records.md#stalls).
+In `wide` five servers and six hosts shared four cores. The first agent that the stall named was running and hopping about once a second, with 1,932 messages waiting, like [earlier stalls](bugs/mail/record-check-passes-broken-records.md#stalls).
 The judge also called one creation's host unasked for. That was its own mistake: the run had ended three turns before the creator's was read. It now passes over such a creation in a stalled run.
 
 ## Groups of four, moves, backlogs and differences
@@ -162,7 +162,7 @@ The first record of 6105 can never be judged for loss. So a late answer no longe
 
 ## The last runs of 0.5.0
 
-A model that had written none of the system made these runs on a busy machine, and then the [change to backups](bugs/fast-log-outruns-backup.md). It added the layout `upgrade`, the episodes `canary_deploy` and `reshape`, and a line for broadcasts' own agents.
+A model that had written none of the system made these runs on a busy machine, and then the [change to backups](bugs/restore/fast-log-outruns-backup.md). It added the layout `upgrade`, the episodes `canary_deploy` and `reshape`, and a line for broadcasts' own agents.
 **Late** means that an agent took over 120 s to answer, which fails a run. No run showed lost, doubled or reordered mail, or a wrong answer.
 
 | Seed | Commit | Layout | Cores | Episodes | Result | Acknowledged | Slowest recovery |

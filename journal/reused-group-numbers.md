@@ -1,7 +1,7 @@
 # Group numbers after a restore
 
 A restored roster cannot know which numbers the lost future gave out, so a new district may get the number of one that was taken back. Servers may still
-have the first's log. Two empty founders could not tell that from an old group in which two disks were emptied, and [elected it](bugs/district-founded-from-lost-log.md).
+have the first's log. Two empty founders could not tell that from an old group in which two disks were emptied, and [elected it](bugs/log/district-founded-from-lost-log.md).
 
 | Design | Verdict |
 |---|---|

@@ -57,4 +57,4 @@ With kills, two of the three servers are sometimes down at once. Finalising has 
 cores and was stopped after ten minutes without a verdict. So it is no fault script.
 
 In the simulator, two runs of 300 seeds had one failure, on a seed with no upgrade: a group did not shrink from six members to four. The first run with levels also moved a seed
-onto [an older bug](bugs/empty-recall-splits-members.md).
+onto [an older bug](bugs/mail/empty-recall-splits-members.md).

@@ -33,7 +33,7 @@ That replaced the leader's table of ages, the host's memory of an earlier attemp
 
 ## Clocks that jump ahead
 
-A command is not sent while most of its depot's clocks are past its deadline, though [it may wait for them to come back](bugs/clocks-ahead-expire-commands.md). No rule avoids that and never acts late. Let every clock show 12:00 when a command is recorded, with a deadline
+A command is not sent while most of its depot's clocks are past its deadline, though [it may wait for them to come back](bugs/commands/clocks-ahead-expire-commands.md). No rule avoids that and never acts late. Let every clock show 12:00 when a command is recorded, with a deadline
 of 12:01. Then two of the three servers' clocks step to 12:02.
 
 1. All were right, and those two have jumped. The command should act.

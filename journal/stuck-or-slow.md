@@ -10,7 +10,7 @@ crowded, with load averages of 20 to 190, and a compiler shared the 7 for parts 
 
 | Commit | Flags | Result |
 |---|---|---|
-| `ecbe2cbf` | `--overload --seed 1`, default districts | **Failed.** One hot agent had 871 messages left after two minutes, which were [reported as lost](bugs/verify-takes-slow-for-lost.md) |
+| `ecbe2cbf` | `--overload --seed 1`, default districts | **Failed.** One hot agent had 871 messages left after two minutes, which were [reported as lost](bugs/operations/verify-takes-slow-for-lost.md) |
 | `ecbe2cbf` | The same, a district for each host | **Failed** likewise, with 2,863 and 2,405 left |
 | `e528173a` | `--overload --seed 1`, default districts | **Failed** "Faults cost only time" alone: the hot agents came to rest after about 175 s. The other 24 lines held, with 6.2 million flood messages |
 | `e528173a` | `--seed 5`, default districts | Every promise held |
@@ -36,8 +36,8 @@ The crowded run of seed 5 shows the same. Both mailboxes were worked off, and we
 The earlier failure of that seed on 4 cores left no evidence, so this is a like run, and no proof about that one.
 
 **0.3.0 had no such backlog.** Beside that run, its hot agents made 112 and 118 hops, since a later request replaced a waiting one. With the fixes they made
-1,195 and 1,139. The likely causes are that a host now [waits to hear of each hop](bugs/poison-behind-hops-ends-every-host.md), and that
-[a second errand no longer cancels the first](bugs/second-errand-cancels-first.md). They were not told apart. So `verify` needs more
+1,195 and 1,139. The likely causes are that a host now [waits to hear of each hop](bugs/operations/poison-behind-hops-ends-every-host.md), and that
+[a second errand no longer cancels the first](bugs/commands/second-errand-cancels-first.md). They were not told apart. So `verify` needs more
 or faster cores than it did. Its limits and its load were left as they are.
 
 ### A read and another host's command
@@ -47,7 +47,7 @@ reads keep their order only with their own. The check of commands' order tells h
 
 The two commands had no deadline, were recorded just after a hop to host-2 had failed, and acted there 95 and 100 s later. That is the right device,
 but the manual says that such a command is refused. The logs show an unknown outcome on that device for most of that time, so they probably waited behind it until the agent happened to be there.
-That [could happen, and is fixed](bugs/queued-command-outlives-failed-hop.md).
+That [could happen, and is fixed](bugs/commands/queued-command-outlives-failed-hop.md).
 
 ### Goodput follows the restarted server
 
@@ -113,7 +113,7 @@ These are single runs of `hopmail verify --overload --seed 11`, in the default l
 So goodput fell with no server stopped. Each hop carried a witness's whole history, and after 200 s a server wrote 90 MB a second. Under `--overload` the check now copies each witness's steps every 5 s.
 A hot agent hears of that late, behind its backlog, and is still asked to hop faster than it can.
 
-The first run also called seven expiries early. Of the five that it printed, four were commands that had waited through a blackout, which the judge did not know of, and one [was a read](bugs/follower-takes-a-stopped-clock.md).
+The first run also called seven expiries early. Of the five that it printed, four were commands that had waited through a blackout, which the judge did not know of, and one [was a read](bugs/commands/follower-takes-a-stopped-clock.md).
 The last two broke only "Faults cost only time". The third's backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it, but the depots' copies still kept starting again. In a fifth, shorter run, each got about 20 MB a second, with one read of 5 MiB under way, and stayed about 2,000 entries behind until its member dropped them. Reads that overlap were not tried.
 
 In the first and third, under the floods, an added server that was killed meanwhile had its share in about 36 s, and was removed in under 11 s.
@@ -129,7 +129,7 @@ Each hop copies the mailbox through two logs, so an agent that hops for every fe
 | **Hold its hop until it has worked off what it brought** | A later request has always replaced a hop that waits, so it needs no new rule for agents. It applies from 128 messages, for at most 5 s |
 
 In `RestlessAgentsTest`, 3,001 messages each ask for a hop. In three simulated seconds the agent handled 467 before, and 842 with the hold alone, since its host still waited a commit's time behind each request.
-With the host told how far it may run, it handles all, in under ten hops. A command for the destination ends the hold, since it must act there, so the host [stops at a hop that follows any effect](bugs/backlog-outruns-blame.md) until that has committed.
+With the host told how far it may run, it handles all, in under ten hops. A command for the destination ends the hold, since it must act there, so the host [stops at a hop that follows any effect](bugs/operations/backlog-outruns-blame.md) until that has committed.
 
 A backup now also [takes its cut when a copy is outrun](backup-cuts.md#smaller-decisions). These are single runs of `hopmail verify --seed 11` with both changes, in the default layout, on three cores of a busy machine. The old code was not run beside them.
 

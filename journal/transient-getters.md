@@ -2,7 +2,7 @@
 
 Open. A model found both, as tester of the fixes to values. `@JsonProperty` or `@JsonIgnore` on the getter settles either.
 
-Whether such a getter is a cache or shows a secret is [read from its code](bugs/cache-filled-by-lambda-is-dropped.md). Each version of that rule has mended the forms
+Whether such a getter is a cache or shows a secret is [read from its code](bugs/values/cache-filled-by-lambda-is-dropped.md). Each version of that rule has mended the forms
 that it was shown, and all but the last were then found to misjudge others that had been right.
 
 | Script | Form | What was considered, and not built |

@@ -23,7 +23,7 @@ Noticing it afterwards is another matter, and is possible but for the next case.
 
 Suppose that a log kept a summary which told, for any shorter log of the same leader, whether that is its own beginning. Trying every candidate for the first entry,
 then for the second, and so on, would read the whole log back out of the summary. So no summary of bounded size judges every fork, and a resumed leader need not
-notice anything by which to mark the place. A snapshot's [trail](bugs/snapshot-hides-a-fork.md) therefore thins with age.
+notice anything by which to mark the place. A snapshot's [trail](bugs/restore/snapshot-hides-a-fork.md) therefore thins with age.
 
 ## An earlier folder on another machine, after `trust-disk`
 
@@ -41,12 +41,12 @@ need no operator.
 | Claim | Verdict |
 |---|---|
 | A resumed machine and a laggard cannot be stopped | It holds in groups of three and five, where two majorities may share only that machine. In groups of four and six they share two members |
-| A resumed machine is harmless without a laggard | It was false in any size. A resumed leader [forked its log](bugs/resumed-leader-forks-its-log.md), which is fixed |
+| A resumed machine is harmless without a laggard | It was false in any size. A resumed leader [forked its log](bugs/log/resumed-leader-forks-its-log.md), which is fixed |
 | Images of every server and host equal a power cut | It holds. No part can be fixed |
 | So do images of most disks while the witnesses are silent | It holds. Waiting for every witness would not help either, since only a client may know of the last commit |
 | A witness's power cut takes its landmark back by half a minute | Fixed: `seen` is synced within two seconds, at the cost of one sync in that time (`SeenFileTest`) |
-| A witness that missed 128 elections is not judged | [Fixed](bugs/late-witness-is-not-judged.md): snapshots keep the terms that rolls forget |
-| A home that went back can create a name twice | [Fixed](bugs/home-forgets-depot.md), unless [the roster went back too](#a-depot-that-started-after-the-images) |
+| A witness that missed 128 elections is not judged | [Fixed](bugs/restore/late-witness-is-not-judged.md): snapshots keep the terms that rolls forget |
+| A home that went back can create a name twice | [Fixed](bugs/mail/home-forgets-depot.md), unless [the roster went back too](#a-depot-that-started-after-the-images) |
 
 ## Waits that this forces
 
@@ -88,7 +88,7 @@ B's depot has the same state in both, since nothing reached it before its copy. 
 receiver. A snapshot then covers the entries that named B. So A's depot need not differ either. The first backup must be
 restored, and the second has lost a letter. Times do not help: in both, A's last entry is later than B's, by as much as you like.
 
-Only the release that makes the copies could have left proof, as this one [does](bugs/uneven-copies-lose-mail.md). Reading old lanes and entries would catch some
+Only the release that makes the copies could have left proof, as this one [does](bugs/log/uneven-copies-lose-mail.md). Reading old lanes and entries would catch some
 recent letters, and promise nothing. Refusing every backup of 0.3.0 would teach operators `--accept-loss`, which drops checks that do work. So such copies
 have to be made as the manual says, with all servers stopped. `UnevenCopiesTest` has the expected failure. It drops the frames that 0.3.0 lacks, and does not run that release.
 

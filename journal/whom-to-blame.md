@@ -8,7 +8,7 @@ Two aims conflict: one agent ends few hosts, and an innocent agent is never paus
 2. The handler is harmless, and the process is killed or the power fails at the same moment.
 
 The depot gets the same frames in both, and the host comes back with the same disk. So any rule treats them alike. It pauses
-some innocent agent, or lets some killer go on, and can only choose where. The line is at four deaths, of which two come during the announced turn of [one input](bugs/deaths-add-up-across-inputs.md). A handler
+some innocent agent, or lets some killer go on, and can only choose where. The line is at four deaths, of which two come during the announced turn of [one input](bugs/operations/deaths-add-up-across-inputs.md). A handler
 that calls `System.exit` leaves evidence, and is paused at the first.
 
 | Considered | Why not |
@@ -17,7 +17,7 @@ that calls `System.exit` leaves evidence, and is paused at the first.
 | Keep strikes across inputs, to catch an agent whose messages each end one host and then pass | An innocent agent with slow handlers is nearly always in a turn, so any four kills of its hosts would pause it. A killer of this kind makes progress, and ends at most three hosts for each input |
 | Pause after many inputs in a row that each ended a host | One harmless message between them defeats it |
 
-A connector's attempts [have the same line](bugs/deadly-connector-ends-every-host.md): four hosts lost during one command or read. They are not run alone,
+A connector's attempts [have the same line](bugs/commands/deadly-connector-ends-every-host.md): four hosts lost during one command or read. They are not run alone,
 so an innocent effect that was under way on the same four hosts pauses its agent too.
 
 ## A suspect's backlog is slow

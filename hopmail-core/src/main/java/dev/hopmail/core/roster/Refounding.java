@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * Replaces a lost founder of an added server's depot, which could otherwise never form. Only one that has no hosts, since the
- * lost server may have a log that nobody else knows of. See journal/bugs/lost-founder-holds-up-queries.md.
+ * lost server may have a log that nobody else knows of. See journal/bugs/log/lost-founder-holds-up-queries.md.
  */
 final class Refounding {
     private static final String ACTION = "replace founder";

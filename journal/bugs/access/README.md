@@ -1,0 +1,47 @@
+# Bugs: access
+
+Certificates, rights and revocation. [The index](../README.md) lists the other folders.
+
+- [A client could pass for the roster in the audit trail](client-named-roster.md)
+- [A company's certificate chain was mishandled](company-chain-is-refused.md)
+- [A company's intermediate could expire with no alert](intermediate-expires-unwatched.md)
+- [A depot that was cut off obeyed a revoked admin](cut-off-depot-obeys-revoked-admin.md)
+- [A grant that had been taken back still created agents](removed-grant-still-creates.md)
+- [A host and a client shared a name](host-takes-a-clients-name.md)
+- [A host could drain itself 20 times in a row](drain-limit-allows-twenty.md)
+- [A join token's certificate could send mail](used-join-token-sends-mail.md)
+- [A message forged a line in a host's log](message-forges-host-log-line.md)
+- [A new token did not reach a running host](join-does-not-reach-running-start.md)
+- [A reader got a record that was made after its certificate's end](expired-reader-gets-later-record.md)
+- [A reader's long cursor ended servers](readers-long-cursor-ends-server.md)
+- [A renewed host was declared down when its old certificate ended](renewed-host-declared-down.md)
+- [A renewed intermediate made the cluster a stranger to its own backups](renewed-intermediate-is-another-cluster.md)
+- [A revocation that barred nobody succeeded](revocation-of-nobody-succeeds.md)
+- [A revoked admin finished its uploads](revoked-admin-finishes-upload.md)
+- [A revoked admin gave orders through a server that had been paused](revoked-admin-through-paused-server.md)
+- [A revoked host's token still fetched connectors' secrets](revoked-hosts-token-gives-connector-secrets.md)
+- [A revoked identity could still act after its revocation had succeeded](order-acts-after-revocation.md)
+- [A running Python client never used its renewed certificate](python-client-misses-renewal.md)
+- [A server took another cluster's data folder](data-folder-of-another-cluster.md)
+- [A small jar with a huge class ended a server](small-jar-with-huge-class-ends-server.md)
+- [A token carried an old cluster file](token-with-seeds-gives-old-file.md)
+- [A token of 0.5.0's CLI outlasted a revocation](old-token-outlasts-revocation.md)
+- [A webhook that demanded a client certificate gave `UNKNOWN`](refused-certificate-ends-unknown.md)
+- [An expired certificate opened links by resuming a session](expired-certificate-resumes.md)
+- [HTTPS failed behind a load balancer](balancer-name-is-in-no-certificate.md)
+- [Links, lanes and a removed server outlived their credentials](expired-and-revoked-linger.md)
+- [Long JSON keys ended servers](senders-long-json-keys-end-servers.md)
+- [Mail was open to all users in a data folder that existed](existing-data-folder-is-world-readable.md)
+- [One host could fill its servers' memory with small frames, or by reading nothing](host-floods-its-servers.md)
+- [Refusals of long names ended a server](refused-long-names-end-a-server.md)
+- [Renewed files that were unreadable for a moment were never used](renewal-missed-after-chown.md)
+- [Revoking a host hid the agents that stayed on it](revoked-host-hides-parked-agents.md)
+- [Revoking one client erased another's lane](revoking-one-client-resets-anothers-lane.md)
+- [Servers kept showing an intermediate that had been renewed](renewed-intermediate-is-missed.md)
+- [Servers made for a restore lost the load balancer's name](new-servers-lose-the-balancers-name.md)
+- [The MQTT bridge never warned of an expiry](expiry-warning-never-comes.md)
+- [The Python client accepted a revoked server](python-accepts-revoked-server.md)
+- [The audit called an admission a revocation](audit-calls-admission-a-revocation.md)
+- [`hosts add admin` overwrote the admin's credentials](host-named-admin-takes-its-keys.md)
+- [`join` put `stores_ids` back, and a breaker acted twice](join-brings-back-removed-settings.md)
+- [`revoke` removed a host in place of the client of that name](revoke-misses-client-named-as-host.md)
