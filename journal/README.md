@@ -92,6 +92,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Credit from the receiver](receiver-credit.md) |
 | | [A cadence on busy links](cadence.md) |
 | | [Speed on one machine, in 0.7.0](speed-0.7.0.md) |
+| | [0.7.0 beside earlier releases](figures-0.7.0.md) |
 | | [The grid on 0.7.0](grid-0.7.0.md) |
 | | [Address books](address-books.md) |
 | | [Relays between leaders](relays.md) |

@@ -21,7 +21,7 @@ Ratios are 0.5.0 over 0.4.0 (`d7989d90`), one for each pair of runs.
 
 ## Not measured
 
-Time ran out before these ran on the final code: `overload`, `growth`, `outgrown-district` and `depot-outage.toml`, all of `steady.toml` with its logs in memory, goodput at ten times the peak, and small heaps.
+These did not run on the final code: `overload`, `growth`, `outgrown-district` and `depot-outage.toml`, all of `steady.toml` with its logs in memory, goodput at ten times the peak, and small heaps.
 Earlier commits of 0.5.0 have figures for [growth and an outgrown district](moving-hosts.md), and for [`steady.toml`](blocks.md). Only `chains.toml` and `sparse.toml` have three pairs of runs, and of the fault workloads only `peak-kill.toml` ran on 0.4.0 too.
 
 ## Every run

@@ -1,6 +1,6 @@
 # A depot kept up to three times what it counted
 
-**Found by.** `CountedSizesTest`. A model, as tester of 0.5.0, gave the lead about devices' names.
+**Found by.** `CountedSizesTest`. A model, as tester of 0.5.0, pointed to devices' names.
 
 **How it showed.** With long names outside Latin-1, open lanes and commands took three times their count. Skips' texts and remembered orders were not counted at all. Nor were the roster's join tokens, of which 20,000 could have 1 MiB each.
 
