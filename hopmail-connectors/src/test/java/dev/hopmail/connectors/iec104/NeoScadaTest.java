@@ -8,7 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -119,13 +119,15 @@ final class NeoScadaTest implements ServerModule {
 
     @SuppressWarnings("try")
     private void against(String settings, Trial trial) throws Exception {
-        int port;
-        try (ServerSocket probe = new ServerSocket(0)) {
-            port = probe.getLocalPort();
-        }
+        // It cannot say which port it was given. A socket that does not listen keeps others off one, and lets it in.
+        Socket holder = new Socket();
+        holder.setReuseAddress(true);
+        holder.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+        int port = holder.getLocalPort();
         ProtocolOptions.Builder options = new ProtocolOptions.Builder();
         options.setTimeZone(TimeZone.getTimeZone(ZoneOffset.UTC));
-        try (Server _ = new Server(
+        try (holder;
+                Server _ = new Server(
                         new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port),
                         options.build(),
                         List.of(this));

@@ -8,11 +8,10 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.runtime.Clocks;
 import dev.hopmail.runtime.Jvm;
+import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Networks;
 import dev.hopmail.runtime.net.Probe;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,9 +41,7 @@ final class PuppetTest {
     @BeforeEach
     void start() throws Exception {
         networks = new Networks(folder);
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + free.getLocalPort();
-        }
+        address = Ports.free(1).getFirst();
         List<String> arguments = List.of(
                 networks.issue(Identity.Role.SERVER, "server-0").toString(),
                 address,
