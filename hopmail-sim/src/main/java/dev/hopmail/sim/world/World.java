@@ -1,6 +1,5 @@
 package dev.hopmail.sim.world;
 
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -28,12 +27,12 @@ public final class World {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Dice dice;
+    private final Fingerprint fingerprint = Fingerprint.ofNewWorld();
     private final SortedMap<String, Long> reached = new TreeMap<>();
     private @Nullable Consumer<String> tracer;
     private Capacity capacity = Capacity.UNLIMITED;
     private long now;
     private long scheduled;
-    private long fingerprint;
 
     public World(long seed) {
         dice = new Dice(seed);
@@ -86,6 +85,7 @@ public final class World {
             }
             events.remove();
             now = next.at;
+            fingerprint.event(now);
             next.action.run();
         }
         return true;
@@ -136,11 +136,11 @@ public final class World {
     }
 
     void witness(byte[] frame) {
-        fingerprint = (fingerprint * 31 + now) * 31 + Arrays.hashCode(frame);
+        fingerprint.frame(frame);
     }
 
-    /** A hash of every frame delivered so far, with its time. */
+    /** A hash of the time of every event so far, and of every frame delivered. */
     public long fingerprint() {
-        return fingerprint;
+        return fingerprint.value();
     }
 }

@@ -19,6 +19,7 @@ import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -31,8 +32,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DistantBackupTest {
+    private final Dice noise = new Dice(1);
+
     /** Adds 3 MB a second to its depot's log. */
-    private static final class Writer implements Agent {
+    private record Writer(Dice noise) implements Agent {
         @Override
         public void onMessage(Turn turn, Message message) {
             write(turn);
@@ -43,8 +46,8 @@ final class DistantBackupTest {
             write(turn);
         }
 
-        private static void write(Turn turn) {
-            turn.set(StateKey.bytes("page"), Noise.bytes(60_000));
+        private void write(Turn turn) {
+            turn.set(StateKey.bytes("page"), noise.bytes(60_000));
             turn.setTimer("again", turn.now().plusMillis(20), "");
         }
     }
@@ -70,7 +73,7 @@ final class DistantBackupTest {
         List<String> hosts = Shape.numberedHosts(12);
         Shape shape = new Shape(3, 3, 1, hosts, 1, World.MILLI, 4 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
         SimCluster cluster =
-                new SimCluster(world, shape, new Software(Map.of("Writer", _ -> new Writer()), _ -> Map.of()));
+                new SimCluster(world, shape, new Software(Map.of("Writer", _ -> new Writer(noise)), _ -> Map.of()));
         cluster.start();
         SimMachine far = cluster.addClientMachine();
         ClientNode client = cluster.connect(far, Duration.ofSeconds(30));
@@ -118,11 +121,11 @@ final class DistantBackupTest {
         });
     }
 
-    private static void hoard(Turn turn) {
-        Rig.numbered("page", 8).forEach(key -> turn.set(StateKey.bytes(key), Noise.bytes(1_000_000)));
+    private void hoard(Turn turn) {
+        Rig.numbered("page", 8).forEach(key -> turn.set(StateKey.bytes(key), noise.bytes(1_000_000)));
     }
 
-    private static void backUpWithin(int seconds, boolean lasting, BiConsumer<SimCluster, SimMachine> line) {
+    private void backUpWithin(int seconds, boolean lasting, BiConsumer<SimCluster, SimMachine> line) {
         World world = new World(1);
         Shape shape =
                 new Shape(3, 3, 1, Shape.numberedHosts(2), 2, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
@@ -130,7 +133,8 @@ final class DistantBackupTest {
                 world,
                 shape,
                 new Software(
-                        Map.of("Writer", _ -> new Writer(), "Hoard", _ -> (turn, _) -> hoard(turn)), _ -> Map.of()));
+                        Map.of("Writer", _ -> new Writer(noise), "Hoard", _ -> (turn, _) -> hoard(turn)),
+                        _ -> Map.of()));
         cluster.start();
         SimMachine far = cluster.addClientMachine();
         ClientNode client = cluster.connect(far, Duration.ofSeconds(30));

@@ -20,7 +20,7 @@ final class HeavyTurnsTest {
         AtomicInteger ticks = new AtomicInteger();
         Rig.Reaction rewrite = (turn, _) -> {
             rewrites.incrementAndGet();
-            turn.set(BALLAST, Noise.bytes(2 << 20));
+            turn.set(BALLAST, rig.noise(2 << 20));
             turn.setTimer("rewrite", turn.now(), "");
         };
         Rig.Reaction tick = (turn, _) -> {

@@ -289,7 +289,7 @@ class MemoryBudgetTest {
         long roster = small.members().get(ClusterMap.ROSTER).service().footprint();
         rig.create("busy", "host-1");
         rig.on("work", (turn, _) -> {
-            turn.set(StateKey.bytes("value"), Noise.bytes(70_000));
+            turn.set(StateKey.bytes("value"), rig.noise(70_000));
             turn.setTimer("later", turn.now().plusSeconds(86_400), LARGE);
             turn.send("nobody", LARGE);
             turn.send("peer", "hello");

@@ -31,8 +31,8 @@ class MemoryLimitsTest {
         rig.runSeconds(30);
         rig.on(
                 "grow",
-                (turn, _) -> Rig.numbered("page ", 14)
-                        .forEach(page -> turn.set(StateKey.bytes(page), Noise.bytes(MIB / 2))));
+                (turn, _) ->
+                        Rig.numbered("page ", 14).forEach(page -> turn.set(StateKey.bytes(page), rig.noise(MIB / 2))));
         List<String> hosts = Shape.numberedHosts(6);
         for (String host : hosts) {
             rig.create(host, host);

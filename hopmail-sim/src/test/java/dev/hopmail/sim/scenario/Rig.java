@@ -34,6 +34,7 @@ import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
@@ -62,13 +63,14 @@ final class Rig {
     static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
 
     private static final long PATIENCE = 60 * World.SECOND;
+    private static final long SEED = Long.getLong("rig.seed", 1);
 
     /** What an agent does about an event. */
     interface Reaction {
         void react(Turn turn, SimHost host);
     }
 
-    final World world = new World(1);
+    final World world = new World(SEED);
     final SimCluster cluster;
     final Network network;
     final ClientNode client;
@@ -77,6 +79,7 @@ final class Rig {
     long breakerDelay;
     boolean breakerShared = true;
 
+    private final Dice noise = new Dice(SEED);
     private final Map<String, Reaction> reactions = new HashMap<>();
     /** By host, that of its latest process. */
     final Map<String, Connector.Inlet> inlets = new HashMap<>();
@@ -130,6 +133,11 @@ final class Rig {
         cluster.start();
         client = newClient();
         sender = new ReceiptSender(client.sender("ops/test"));
+    }
+
+    /** For turns that must be large. A value that is like the one before it would be sent as a small delta. */
+    byte[] noise(int length) {
+        return noise.bytes(length);
     }
 
     /** Lanes and pointers go quickly, and a handler may run for two seconds. */

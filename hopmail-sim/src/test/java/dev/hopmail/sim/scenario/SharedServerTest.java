@@ -45,7 +45,7 @@ class SharedServerTest {
         Rig rig = new Rig(6, 1, Tuning.DEFAULT);
         SimServer absent = storeWhileOneIsDown(rig);
         // A snapshot that began just before the value was applied leaves it in the log. This write brings another.
-        rig.on("pad", (turn, _) -> turn.set(StateKey.bytes("pad"), Noise.bytes(MIB / 2)));
+        rig.on("pad", (turn, _) -> turn.set(StateKey.bytes("pad"), rig.noise(MIB / 2)));
         Shape.numberedHosts(6).forEach(host -> rig.await(rig.sender.ask(host, "pad")));
         rig.runSeconds(5);
         List<Integer> counts = new ArrayList<>();

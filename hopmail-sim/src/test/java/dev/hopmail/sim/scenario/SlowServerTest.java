@@ -33,7 +33,7 @@ final class SlowServerTest {
         rig.on("arrival", (turn, _) -> turn.setTimer("write", Duration.ofMillis(20)));
         rig.on("timer write", (turn, _) -> {
             turns++;
-            turn.set(StateKey.bytes("reading"), Noise.bytes(turnBytes));
+            turn.set(StateKey.bytes("reading"), rig.noise(turnBytes));
             turn.setTimer("write", Duration.ofMillis(20));
         });
         rig.create("writer", "host-1");

@@ -13,7 +13,7 @@ class SmallEditsTest {
 
     @Test
     void snapshotsKeepTheirReplayShort() {
-        byte[] model = Noise.bytes(1 << 20);
+        byte[] model = rig.noise(1 << 20);
         rig.on("edit", (turn, _) -> {
             model[0]++;
             turn.set(MODEL, model);

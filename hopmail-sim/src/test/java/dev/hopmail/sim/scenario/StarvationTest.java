@@ -30,7 +30,7 @@ class StarvationTest {
         rig.on("heavy", (turn, _) -> {
             turns.incrementAndGet();
             Fiber.sleep(World.MILLI);
-            turn.set(StateKey.bytes("page"), Noise.bytes(16 << 10));
+            turn.set(StateKey.bytes("page"), rig.noise(16 << 10));
         });
         rig.on("timer report", (_, _) -> firedAfter.set(turns.get()));
         rig.allowBlocking();

@@ -62,7 +62,7 @@ class TransitTest {
         shrinkServers();
         rig.on("store", (turn, _) -> {
             turn.stay();
-            turn.set(StateKey.bytes("value"), Noise.bytes(MIB - 100));
+            turn.set(StateKey.bytes("value"), rig.noise(MIB - 100));
         });
         List<String> agents = Rig.numbered("a", 80);
         for (String agent : agents) {
@@ -115,7 +115,7 @@ class TransitTest {
         Rig wide = new Rig(8, 8, Tuning.DEFAULT);
         wide.cluster.servers().forEach(server -> shrink(wide, server));
         byte[] value = new byte[8 * MIB];
-        wide.on("store", (turn, _) -> turn.set(StateKey.bytes("value"), Noise.bytes(value.length)));
+        wide.on("store", (turn, _) -> turn.set(StateKey.bytes("value"), wide.noise(value.length)));
         List<String> agents =
                 wide.cluster.hosts().stream().map(host -> host.machine().name()).toList();
         agents.forEach(host -> wide.create(host, host));
@@ -134,7 +134,7 @@ class TransitTest {
         wide.cluster.servers().forEach(server -> wide.cluster.restart(server.machine()));
         wide.runSeconds(20);
         byte[] value = new byte[14 * MIB];
-        wide.on("store", (turn, _) -> turn.set(StateKey.bytes("value"), Noise.bytes(value.length)));
+        wide.on("store", (turn, _) -> turn.set(StateKey.bytes("value"), wide.noise(value.length)));
         SimServer busy = wide.leaderOf(wide.depotOf("host-1"));
         List<String> agents = wide.cluster.hosts().stream()
                 .map(host -> host.machine().name())

@@ -37,7 +37,7 @@ class TurnRoomTest {
         runs++;
         try {
             for (; written < pages; written++) {
-                turn.set(StateKey.bytes("page"), Noise.bytes(PAGE_BYTES));
+                turn.set(StateKey.bytes("page"), rig.noise(PAGE_BYTES));
                 mostPagesUnderWay = Math.max(mostPagesUnderWay, ++pagesUnderWay);
                 Fiber.sleep(20 * World.MILLI);
             }
@@ -130,7 +130,7 @@ class TurnRoomTest {
 
     @Test
     void aLargeAgentRunsAgainWithoutALoadForWhichThereMayBeNoRoom() {
-        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("archive"), Noise.bytes(1 << 20)));
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("archive"), rig.noise(1 << 20)));
         rig.on("write", (turn, _) -> write(turn, 12));
         List<String> agents = create(6);
         for (String text : List.of("grow", "rest")) {
@@ -146,7 +146,7 @@ class TurnRoomTest {
     }
 
     private List<String> createVisitors(int count, int bytes) {
-        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("archive"), Noise.bytes(bytes)));
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("archive"), rig.noise(bytes)));
         List<String> visitors = Rig.numbered("visitor-", count);
         for (String visitor : visitors) {
             rig.create(visitor, "host-2");

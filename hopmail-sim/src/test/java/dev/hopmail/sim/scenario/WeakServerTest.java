@@ -33,7 +33,7 @@ final class WeakServerTest {
         rig.on("arrival", (turn, _) -> turn.setTimer("write", Duration.ofMillis(20)));
         rig.on("timer write", (turn, _) -> {
             turns++;
-            turn.set(StateKey.bytes("reading"), Noise.bytes(4_000));
+            turn.set(StateKey.bytes("reading"), rig.noise(4_000));
             turn.setTimer("write", Duration.ofMillis(20));
         });
         rig.create("writer", "host-3");
@@ -148,7 +148,7 @@ final class WeakServerTest {
     @ValueSource(strings = {"killed", "cut off", "paused"})
     void aServerThatCatchesUpAfterAnOutageKeepsItsVotes(String how) {
         SimServer server = followerIn("region-0");
-        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("bulk"), Noise.bytes(900_000)));
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("bulk"), rig.noise(900_000)));
         rig.network.bandwidth(List.of(server.machine()), 16 * THIN);
         Runnable mend = () -> {};
         switch (how) {
