@@ -70,6 +70,7 @@ class Client:
         """The name is as a sender's. With `create_as`, a record for an unknown agent creates one of that type.
 
         Say `never_restarts` if no position is ever used twice, or else give each record its boot or epoch.
+        With neither, sending raises `Unsettled`, and nothing is saved.
         With `counts_from`, each agent's positions rise by one from that number, and every jump is reported.
         """
         # The server's refusal of a whole request would be taken for that of each record.

@@ -16,7 +16,7 @@ from .transport import Transport, may_pass
 MOST_RECORDS = 1_000
 LAST_POSITION = 2 ** 53 - 1
 # Time does not cure these, so the caller hears of them at once.
-NEEDS_AN_OPERATOR = ("denied", "unknown-agent", "unknown-type")
+NEEDS_AN_OPERATOR = ("conflict", "denied", "unknown-agent", "unknown-type")
 BOOT_CHARS = 64
 # A server of release 0.6.0 says this of a declaration. It is no fault of the records.
 UNKNOWN_FIELD = "the body has an unknown field"

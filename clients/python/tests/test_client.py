@@ -430,6 +430,12 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(len(self.requests), 2)
 
+    def test_an_undeclared_source_hears_of_it_at_once_and_gets_no_dead_letters(self):
+        self.answers = [refusal(409, "conflict", retry=True, receipts=[{"code": "conflict", "retry": True}])]
+
+        self.assertEqual(self.failure(Unsettled, self.client.source("scada", 1).send, "a", 1, NOTE).code, "conflict")
+        self.assertEqual(len(self.requests), 1)
+
     def test_a_source_of_an_old_era_stops_for_good(self):
         self.answers = [refusal(409, "went-back", retry=False, receipts=[{"code": "went-back"}])]
         source = self.client.source("scada", 1)

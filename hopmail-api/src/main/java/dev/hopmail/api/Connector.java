@@ -65,7 +65,8 @@ public interface Connector {
 
         /**
          * The source {@code device:NAME}, for a device that the device register assigns to this host. It sends each record until it is settled, so
-         * acknowledge an event to its device once {@link Source#settles} holds for its receipt.
+         * acknowledge an event to its device once {@link Source#settles} holds for its receipt. Its events wait unless you
+         * declare {@link Source#boot} or {@link Source#neverRestarts}.
          */
         Source source(String name);
 

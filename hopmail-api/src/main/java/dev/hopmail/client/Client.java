@@ -31,7 +31,8 @@ public interface Client extends AutoCloseable {
     Sender sender(String name);
 
     /**
-     * Sends records under a source's own positions. Any number of clients may use a name at once.
+     * Sends records under a source's own positions. Any number of clients may use a name at once. Declare how those
+     * go on before you send, as with {@link Source#neverRestarts}.
      *
      * @param era the {@link #era} in which its earlier records were settled. In any other, records are refused as
      *     {@link Problem#WENT_BACK}, since a restore may have lost those

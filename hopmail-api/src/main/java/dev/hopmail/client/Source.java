@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
  * Sends records under their own positions, such as a log's offsets. Each takes effect once and in order, however many
  * programs replay it, if each program starts at or before the oldest record that is not {@linkplain #settles settled}.
  *
- * <p>Declare how the positions go on, with {@link #neverRestarts}, {@link #boot} or {@link #epoch}. Otherwise a replayed record
- * that its agent can no longer compare is answered {@link Problem#TOO_OLD}.
+ * <p>First declare how the positions go on, with {@link #neverRestarts}, {@link #boot} or {@link #epoch}. Otherwise each record
+ * is refused as {@link Problem#CONFLICT}, and stays unsettled.
  */
 public interface Source {
     /**
@@ -28,8 +28,7 @@ public interface Source {
         return send(new SourceRecord(agent, position, time, Payload.of(message), null));
     }
 
-    /** The same source, declared to use no position twice, whatever restarts. */
-    @NeedsLevel(8)
+    /** The same source, declared to use no position twice, whatever restarts. It works at any level. */
     Source neverRestarts();
 
     /**
@@ -42,9 +41,9 @@ public interface Source {
 
     /**
      * The same source, for the records that a log got in one epoch. A log that is cut uses offsets again, but in a higher
-     * epoch. Once an agent has a record of a higher epoch, it takes no new one of a lower.
+     * epoch. Once an agent has a record of a higher epoch, it takes no new one of a lower. Below level 8 records go by their
+     * offsets alone.
      */
-    @NeedsLevel(8)
     Source epoch(long number);
 
     /**

@@ -79,7 +79,7 @@ final class EmbeddedClientTest {
         ClientNode full =
                 Hopmail.client(networks.open(Identity.Role.SEND, "scada"), List.of(silent), Duration.ofHours(1), null);
         full.limitWaitingMail(1);
-        Source source = full.source("scada", 1).retrying((_, _) -> true);
+        Source source = full.source("scada", 1).neverRestarts().retrying((_, _) -> true);
         var _ = source.send("a", 1, "m");
         CompletableFuture<Receipt> second = new CompletableFuture<>();
         Thread reader = Thread.ofPlatform()

@@ -3,6 +3,7 @@ package dev.hopmail.testkit;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Spool;
+import dev.hopmail.client.Problem;
 import dev.hopmail.client.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,10 +80,11 @@ public final class FakeDevice implements Connector {
     }
 
     /** The source of that device's own events at that host. Pass its futures to {@link TestCluster#deliver}, which
-     * assigns a device that has no host to the first that reported it.
+     * assigns a device that has no host to the first that reported it. An event whose declaration is missing or wrong is
+     * refused, where a real host would keep it waiting.
      */
     public Source events(String host, String device) {
-        return inletFor(host, device).source(device);
+        return inletFor(host, device).source(device).retrying((_, failure) -> failure.problem() != Problem.CONFLICT);
     }
 
     /** That device's spool at that host. Pass its futures to {@link TestCluster#forward}. */

@@ -144,7 +144,7 @@ public final class TestCluster {
         settle();
     }
 
-    /** A source of the present era, whose messages come from {@code @ops/NAME}. Pass its futures to {@link #deliver}. */
+    /** A source of the present era, whose messages come from {@code @ops/NAME}. Declare it, and pass its futures to {@link #deliver}. */
     public Source source(String name) {
         return client.source("ops/" + name, await(client.era()));
     }

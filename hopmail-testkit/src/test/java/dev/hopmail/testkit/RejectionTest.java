@@ -169,7 +169,7 @@ public class RejectionTest {
     @Test
     void aSourcesRecordIsRejectedOnceAndTheLargestIsCut() {
         cluster.create("a", Lenient.class);
-        Source source = cluster.source("meters");
+        Source source = cluster.source("meters").neverRestarts();
 
         for (int copy = 0; copy < 2; copy++) {
             cluster.deliver(source.send("a", 7, cluster.now(), new Payload("Reading", new byte[Limits.MESSAGE_BYTES])));

@@ -42,7 +42,7 @@ class SourcesTest {
 
     @Test
     void aRecordCreatesItsAgentAndIsAsOldAsItsTime() {
-        Source alarms = cluster.source("alarms").creating("Feeder");
+        Source alarms = cluster.source("alarms").neverRestarts().creating("Feeder");
         Instant made = cluster.now().minusSeconds(150);
         assertThat(cluster.deliver(alarms.send("f-12", 7, made, "trip")).status())
                 .isEqualTo(Receipt.Status.SAVED);
@@ -52,9 +52,18 @@ class SourcesTest {
     }
 
     @Test
+    void aRecordOrEventThatDeclaresNothingIsToldWhatToDeclare() {
+        for (Source source : List.of(cluster.source("alarms"), relay.events("host-1", "r1"))) {
+            Receipt receipt = cluster.deliver(source.creating("Feeder").send("f-12", 1, "trip"));
+            assertThat(receipt.problem()).isEqualTo(Problem.CONFLICT);
+            assertThat(receipt.detail()).contains("neverRestarts");
+        }
+    }
+
+    @Test
     void eventsForAMissingAgentLeaveRoomForOthers() {
         cluster.allow("host-1", Feeder.class);
-        Source events = relay.events("host-1", "r1");
+        Source events = relay.events("host-1", "r1").neverRestarts();
         for (int number = 0; number < 20_000; number++) {
             var _ = events.send("f-99", number, "trip");
         }
@@ -65,17 +74,19 @@ class SourcesTest {
     @Test
     void aDevicesEventTakesEffectOnceThoughItsHostCrashes() {
         cluster.allow("host-1", Feeder.class);
-        assertThat(cluster.deliver(
-                                relay.events("host-1", "r1").creating("Feeder").send("f-12", 1, "trip"))
+        assertThat(cluster.deliver(relay.events("host-1", "r1")
+                                .neverRestarts()
+                                .creating("Feeder")
+                                .send("f-12", 1, "trip"))
                         .status())
                 .isEqualTo(Receipt.Status.SAVED);
         cluster.move("f-12", "host-5");
         cluster.crash("host-1");
         cluster.restart("host-1");
-        assertThat(cluster.deliver(relay.events("host-1", "r1").send("f-12", 1, "trip"))
+        assertThat(cluster.deliver(relay.events("host-1", "r1").neverRestarts().send("f-12", 1, "trip"))
                         .status())
                 .isEqualTo(Receipt.Status.DUPLICATE);
-        assertThat(cluster.deliver(relay.events("host-1", "r1").send("f-12", 1, "close"))
+        assertThat(cluster.deliver(relay.events("host-1", "r1").neverRestarts().send("f-12", 1, "close"))
                         .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
         assertThat(cluster.get("f-12", HEARD)).hasValue("@device:r1 0;");

@@ -1,6 +1,7 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -23,7 +24,8 @@ import picocli.CommandLine.Spec;
 public final class UpgradeCommand extends OperatorCommand {
     @Override
     int run(Operator operator) {
-        RosterAnswer.Upgrade upgrade = new Upgrades(operator).progress();
+        Upgrades upgrades = new Upgrades(operator);
+        RosterAnswer.Upgrade upgrade = upgrades.progress();
         output.print(upgrade, () -> {
             output.out().println("The cluster is at level " + upgrade.level() + ".\n");
             Table table = new Table("RELEASE", "LEVELS", "SERVERS", "HOSTS", "WHO");
@@ -39,9 +41,20 @@ public final class UpgradeCommand extends OperatorCommand {
             if (!Feature.DECLARED_DEADLINES.existsAt(upgrade.level())) {
                 UpgradeWarnings.of(operator)
                         .forEach(warning -> output.line("Before you upgrade hosts: " + warning + "."));
+                undeclaredSources(upgrades).forEach(output::line);
             }
         });
         return 0;
+    }
+
+    private static List<String> undeclaredSources(Upgrades upgrades) {
+        try {
+            return upgrades.undeclaredSources().stream()
+                    .map(source -> "Before you finalise: declare how the positions of " + source.text() + " go on.")
+                    .toList();
+        } catch (HopmailException e) {
+            return List.of("Sources were not checked: " + e.getMessage());
+        }
     }
 
     private static String advice(RosterAnswer.Upgrade upgrade) {
@@ -116,6 +129,8 @@ public final class UpgradeCommand extends OperatorCommand {
         private static final String DEVICE_EVENTS =
                 "Devices' own events now come from @device:NAME. They wait unless the device is assigned to their host,"
                         + " or that is a standby with: hopmail allow HOST --source device:NAME";
+        private static final String SOURCES =
+                "A source's records now wait unless it declares how its positions go on. Upgrade any bridges of 0.6.0 now.";
         private static final String OLD_CALLS =
                 "Stored bundles keep running, but deploy now refuses Effect.of and DeviceRead.of. Write Effect.at(host, ...).";
 
@@ -127,6 +142,12 @@ public final class UpgradeCommand extends OperatorCommand {
                 description = "Servers and hosts not to wait for. Each is refused until it is upgraded.")
         private List<String> without = List.of();
 
+        @Option(
+                names = "--let-sources-wait",
+                description = "Go on though some sources have declared nothing, such as bridges of 0.6.0."
+                        + " Their records are refused until they do.")
+        private boolean letSourcesWait;
+
         @Override
         int run(Operator operator) {
             Upgrades upgrades = new Upgrades(operator);
@@ -136,9 +157,10 @@ public final class UpgradeCommand extends OperatorCommand {
                         before,
                         "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
             } else {
-                RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without);
+                RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without, letSourcesWait);
                 output.print(after, () -> {
                     output.line("The cluster is now at level " + after.level() + ".");
+                    output.line(SOURCES);
                     output.line(DEVICE_EVENTS);
                     output.line(OLD_CALLS);
                 });

@@ -33,7 +33,8 @@ class BridgeRates {
         try (Yard yard = new Yard(home)) {
             yard.jvmFlags = List.of("-XX:+UseCompactObjectHeaders", "-XX:+UseSerialGC", "-Xms256m");
             Sender sender = yard.client.sender("admin");
-            Source source = yard.client.source("admin/rates", yard.client.era().join());
+            Source source =
+                    yard.client.source("admin/rates", yard.client.era().join()).neverRestarts();
             pipeline(AGENTS, i -> yard.client.create(agent(i), "Sequence"));
             for (String name : List.of("warming up", "Sender")) {
                 time(yard, name, () -> pipeline(RECORDS, i -> sender.send(agent(i), new Sequence.Event(i, NOTE))));

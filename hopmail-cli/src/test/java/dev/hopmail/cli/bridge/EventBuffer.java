@@ -24,7 +24,7 @@ public final class EventBuffer implements Connector {
     @Override
     public void start(Inlet inlet) {
         if (inlet.host().equals(host)) {
-            var _ = inlet.source("wrapped").send("f-relay", Short.MIN_VALUE, new Sequence.Event(0, ""));
+            var _ = inlet.source("wrapped").neverRestarts().send("f-relay", Short.MIN_VALUE, new Sequence.Event(0, ""));
             report(
                     inlet.source("relay").neverRestarts().creating("Sequence"),
                     500 * acknowledged.toFile().length());

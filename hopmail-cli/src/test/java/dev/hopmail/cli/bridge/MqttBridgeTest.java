@@ -209,6 +209,7 @@ class MqttBridgeTest {
                 yard.cluster.folder().map().seeds(), yard.cluster.folder().credentials("scada"))) {
             // As if a run with a fast clock had sent it.
             earlier.source("scada/plain", earlier.era().join())
+                    .neverRestarts()
                     .creating("Sequence")
                     .send("f-plain-a", Long.MAX_VALUE / 2, new Sequence.Event(0, ""))
                     .join();

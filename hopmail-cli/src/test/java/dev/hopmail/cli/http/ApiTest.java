@@ -114,8 +114,8 @@ class ApiTest {
     }
 
     private static String records(String era, int position, Integer after, int number) {
-        return ("{'source':'scada/log','era':%s,'createAs':'Meter','messages':[{'agent':'f-1','position':%d,'after':%d,"
-                        + "'time':'2020-01-01T00:00:00Z','kind':'Reading','value':{'number':%d}}]}")
+        return ("{'source':'scada/log','era':%s,'neverRestarts':true,'createAs':'Meter','messages':[{'agent':'f-1',"
+                        + "'position':%d,'after':%d,'time':'2020-01-01T00:00:00Z','kind':'Reading','value':{'number':%d}}]}")
                 .formatted(era, position, after, number);
     }
 
@@ -184,6 +184,10 @@ class ApiTest {
         admin.post("/v1/mail", body.formatted("'boot':'b','neverRestarts':true", 6))
                 .expect(400, "invalid");
         admin.post("/v1/mail", body.formatted("'epoch':1", 6)).expect(409, "conflict");
+        var undeclared = admin.post("/v1/mail", body.formatted("'neverRestarts':false", 6))
+                .expect(409, "conflict");
+        assertThat(undeclared.at("/receipts/0/retry")).isEqualTo("true");
+        assertThat(undeclared.at("/detail")).contains("has not declared");
         admin.order("/v1/grants/remove", grant).expect(204);
     }
 
@@ -193,6 +197,7 @@ class ApiTest {
         CompletableFuture<Receipt> sent;
         try (Client client = Hopmail.connect(grid.folder.map().seeds(), grid.folder.credentials("admin"))) {
             sent = client.source("admin", client.era().join())
+                    .neverRestarts()
                     .retrying((_, failure) -> {
                         refused.complete(failure);
                         return true;

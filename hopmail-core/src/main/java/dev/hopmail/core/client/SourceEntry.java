@@ -129,6 +129,7 @@ final class SourceEntry {
                 : new Receipt(status, position(), null, record.agent() + " has missed " + gap.text(), gap.missed());
     }
 
+    /** Only a cluster below level 8 judges a record without its declaration, or without its log's epoch. */
     private Receipt ofUncompared(Fate fate, @Nullable Gap gap, boolean epochKnown) {
         boolean declared = id.options().declaresRestarts();
         if (declared && epochKnown) {

@@ -6,11 +6,11 @@ import dev.hopmail.core.source.Epoch;
 /**
  * What the records of one call have in common.
  *
- * @param declaresRestarts whether the source has said how its positions go on, so that a position alone shows a duplicate
+ * @param declaresRestarts whether the source has said how its positions go on. If not, its records are taken only below level 8
  * @param createAs the type with which to create the agent, or empty
  */
 record SourceOptions(Declaration declaration, boolean declaresRestarts, String createAs) {
-    static final SourceOptions NONE = new SourceOptions(Declaration.NONE, false, "");
+    static final SourceOptions NONE = new SourceOptions(Declaration.NEVER_RESTARTS, false, "");
 
     SourceOptions in(Epoch epoch) {
         return new SourceOptions(declaration.in(epoch), true, createAs);

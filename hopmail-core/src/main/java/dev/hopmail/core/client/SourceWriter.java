@@ -9,7 +9,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Feature;
-import dev.hopmail.core.source.Declaration;
+import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.source.Epoch;
 import dev.hopmail.core.source.Fate;
 import dev.hopmail.core.source.Gap;
@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,20 +162,33 @@ final class SourceWriter {
             return;
         }
         SourceEntry.Id first = queue.getFirst().id();
-        Declaration sent = sendable(first.options().declaration());
+        SourceOptions options = first.options();
+        boolean withheld = withholds(options);
         AgentRequest.Ingest ingest = new AgentRequest.Ingest(
-                key.source(), key.era(), first.after(), first.options().createAs(), false, nextLetters());
+                key.source(), key.era(), first.after(), options.createAs(), false, nextLetters());
         sentNanos = env.nanos();
-        var _ = carrier.carry(key.agent(), ingest.as(key.source(), sent))
-                .whenComplete((answer, thrown) -> answered(first.options().declaration(), sent, answer, thrown));
+        var _ = carry(withheld ? ingest.withholding() : ingest, options)
+                .whenComplete((answer, thrown) -> answered(options, withheld, answer, thrown));
     }
 
-    /** Below level 8 a log goes by its offsets alone. A client that has reached no server yet tries with the epoch. */
-    private Declaration sendable(Declaration declared) {
+    private CompletableFuture<Answer> carry(AgentRequest.Ingest ingest, SourceOptions options) {
+        if (options.declaresRestarts()) {
+            return carrier.carry(
+                    key.agent(), ingest.withheld() ? ingest : ingest.as(key.source(), options.declaration()));
+        } else if (options.declaration().counts()) {
+            // A cluster below level 8 would take the records, and never hear of their counter.
+            ServerAnswer.Refused refusal = SourceChecks.undeclared(key.source());
+            return CompletableFuture.failedFuture(new HopmailException(refusal.problem(), refusal.detail()));
+        }
+        return carrier.carry(key.agent(), ingest);
+    }
+
+    /** Below level 8 records go by their positions alone. A client that has reached no server yet tries with the declaration. */
+    private boolean withholds(SourceOptions options) {
         int level = env.levels().known();
         boolean hasEpochs = Feature.SOURCE_EPOCHS.existsAt(
                 level == 0 ? env.levels().release().newest() : level);
-        return hasEpochs || !declared.epoch().isOfLog() ? declared : declared.in(Epoch.ONLY);
+        return !hasEpochs && options.declaresRestarts() && options.declaration().needsOnlyPositions();
     }
 
     private List<SourceLetter> nextLetters() {
@@ -200,10 +214,11 @@ final class SourceWriter {
         return letters;
     }
 
-    private void answered(Declaration declared, Declaration sent, @Nullable Answer answer, @Nullable Throwable thrown) {
+    private void answered(
+            SourceOptions options, boolean withheld, @Nullable Answer answer, @Nullable Throwable thrown) {
         HopmailException failure;
         if (answer instanceof AgentAnswer.Ingested ingested) {
-            settle(ingested, sent.equals(declared));
+            settle(ingested, !withheld || options.declaration().epoch().isOnly());
             ServerAnswer.Refused hindrance = ingested.hindrance();
             failure = hindrance == null ? null : new HopmailException(hindrance.problem(), hindrance.detail());
         } else {
@@ -212,7 +227,7 @@ final class SourceWriter {
         if (failure == null || failure.problem() != Problem.TIMEOUT) {
             unstall();
         }
-        if (failure == null || (failure.problem() == Problem.CONFLICT && !sent.equals(sendable(declared)))) {
+        if (failure == null || (failure.problem() == Problem.CONFLICT && withheld != withholds(options))) {
             pauseNanos = FIRST_PAUSE_NANOS;
             sendBatch();
         } else {

@@ -84,6 +84,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Strangers strangers;
     private final ClockGreetings greetings;
     private final SourceWaits sourceWaits;
+    private final SourceSightings sourceSightings;
     private final CrossCheck crossCheck;
     private final HostTraffic hostTraffic = new HostTraffic(this::afterIntakeCommits);
     private final BackupDesk backups;
@@ -133,6 +134,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.greetings = new ClockGreetings(env, log::clockFor);
         this.strangers = new Strangers(this, log);
         sourceWaits = new SourceWaits(env);
+        sourceSightings = new SourceSightings(env, server);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
         this.health = new GroupHealth(this, log, peers, this::label);
@@ -471,7 +473,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (freeze.holds()) {
             return;
         } else if (ofEvents) {
-            answer.accept(new ServerAnswer.Events(events.latest()));
+            answer.accept(new ServerAnswer.Events(Stream.concat(events.latest().stream(), sourceSightings.events())
+                    .toList()));
         } else {
             service.depotStatus(depot -> answer.accept(status(depot)));
         }
@@ -544,6 +547,11 @@ public final class Member<R> implements Node, GroupContext<R> {
             named.put(counter.name(), counters[counter.ordinal()]);
         }
         return named;
+    }
+
+    @Override
+    public void sawSource(String source, boolean declared) {
+        sourceSightings.saw(source, declared);
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class SourceWaits {
         }
     }
 
-    private void refused(Line line, ServerAnswer.Refused refusal) {
+    public void refused(Line line, ServerAnswer.Refused refusal) {
         note(line, 0, "", refusal.detail());
     }
 

@@ -18,6 +18,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.spool.EventSpool;
 import dev.hopmail.core.spool.SpoolDisk;
@@ -174,9 +175,11 @@ final class Inlets {
 
     /** Writers know a device as {@code HOST/CONNECTOR/DEVICE}, which is also its source's name below level 8. */
     private static AgentRequest.Ingest named(AgentRequest.Ingest ingest, Link link) {
-        return Feature.SOURCE_EPOCHS.existsAt(link.level())
-                ? ingest.as(deviceSource(ingest.source()), ingest.declaration().formerly(ingest.source()))
-                : ingest;
+        if (!Feature.SOURCE_EPOCHS.existsAt(link.level())) {
+            return ingest;
+        }
+        Declaration declared = ingest.declared();
+        return ingest.as(deviceSource(ingest.source()), declared == null ? null : declared.formerly(ingest.source()));
     }
 
     private static String deviceSource(String formerName) {

@@ -45,6 +45,11 @@ public final class Desk {
     public @Nullable Envelope admit(Link link, long id, Identity caller, AgentRequest.ToAgent request) {
         ServerAnswer.Refused refusal = refusal(caller, request);
         if (refusal != null) {
+            // Of the refusals here, only that of an undeclared source is a conflict, and its records wait for a new
+            // program.
+            if (refusal.problem() == Problem.CONFLICT && request.op() instanceof AgentRequest.Ingest ingest) {
+                context.sourceWaits().refused(new SourceWaits.Line(ingest.source(), request.agent()), refusal);
+            }
             link.send(CallFrame.Return.of(id, refusal));
             return null;
         }
@@ -55,6 +60,7 @@ public final class Desk {
             ticket = new Ticket(ticket.group(), ticket.session(), id, caller.name(), granted);
         }
         if (op instanceof AgentRequest.Ingest ingest) {
+            context.sawSource(ingest.source(), ingest.withheld());
             op = ingest.by(caller);
             context.sourceWaits().asked(ticket.session(), id, new SourceWaits.Line(ingest.source(), request.agent()));
         }

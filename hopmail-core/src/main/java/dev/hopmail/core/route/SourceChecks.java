@@ -31,6 +31,7 @@ public final class SourceChecks {
         }
         if (caller.role() == Identity.Role.HOST
                 && Feature.SOURCE_EPOCHS.existsAt(level)
+                && ingest.declared() != null
                 && declared.formerName().isEmpty()) {
             return new ServerAnswer.Refused(
                     Problem.OVERLOADED, caller.name() + " has not heard of the cluster's level yet");
@@ -62,7 +63,27 @@ public final class SourceChecks {
             Limits.checkText("a type's", ingest.createAs());
         }
         ingest.letters().forEach(SourceChecks::check);
+        if (ingest.declared() == null && Feature.SOURCE_EPOCHS.existsAt(level)) {
+            return ingest.withheld() ? sentBelowLevel8(source) : undeclared(source);
+        }
         return null;
+    }
+
+    /** It settles no record, so each can be sent again once its source is declared. */
+    public static ServerAnswer.Refused undeclared(String source) {
+        return new ServerAnswer.Refused(
+                Problem.CONFLICT,
+                "the source " + source
+                        + " has not declared how its positions go on, so a new record could pass for an old one;"
+                        + " say that it never restarts (neverRestarts), or give its boot or epoch."
+                        + " A bridge of 0.6.0 must be upgraded. See docs/recipes/sources.md");
+    }
+
+    /** Its sender learns the level with this answer, and sends the records again with any declaration. */
+    public static ServerAnswer.Refused sentBelowLevel8(String source) {
+        return new ServerAnswer.Refused(
+                Problem.CONFLICT,
+                "the records of " + source + " were sent before the upgrade was finalised; send them again");
     }
 
     /** Whether only the device register can let that caller send under that name. A depot's leader asks it. */

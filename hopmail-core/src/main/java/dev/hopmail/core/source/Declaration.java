@@ -12,7 +12,7 @@ import dev.hopmail.core.codec.Since;
 @Since(8)
 public record Declaration(Epoch epoch, long countsFrom, String formerName, boolean onlyAfterJump) {
     public static final long NO_COUNTER = -1;
-    public static final Declaration NONE = new Declaration(Epoch.ONLY, NO_COUNTER, "", false);
+    public static final Declaration NEVER_RESTARTS = new Declaration(Epoch.ONLY, NO_COUNTER, "", false);
 
     public Declaration in(Epoch other) {
         return new Declaration(other, countsFrom, formerName, onlyAfterJump);
@@ -31,6 +31,11 @@ public record Declaration(Epoch epoch, long countsFrom, String formerName, boole
 
     public Declaration deliveredOnlyAfterJump() {
         return new Declaration(epoch, countsFrom, formerName, true);
+    }
+
+    /** Whether the rules below level 8 do all that it asks, apart from telling a log's epochs apart. */
+    public boolean needsOnlyPositions() {
+        return !epoch.isBoot() && in(Epoch.ONLY).equals(NEVER_RESTARTS);
     }
 
     /** At least its encoded size. */

@@ -31,10 +31,11 @@ final class UpgradeRoutes {
     }
 
     private static void finalise(Call call) {
-        Fields body = call.body("level", "without");
+        Fields body = call.body("level", "without", "letSourcesWait");
         long level = body.integer("level");
         body.require(level > 0 && level == (int) level, "level", "a level");
         List<String> without = body.has("without") ? body.texts("without") : List.of();
-        call.answer(new Upgrades(call.operator(level, without)).finalise((int) level, without));
+        boolean letSourcesWait = body.has("letSourcesWait") && body.bool("letSourcesWait");
+        call.answer(new Upgrades(call.operator(level, without)).finalise((int) level, without, letSourcesWait));
     }
 }

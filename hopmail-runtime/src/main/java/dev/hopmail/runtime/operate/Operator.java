@@ -5,6 +5,7 @@ import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Event;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -534,6 +535,10 @@ public final class Operator {
     /** Calls the roster. */
     public Answer ask(Request request) {
         return await(start(request));
+    }
+
+    List<Event> events() {
+        return await(client.events());
     }
 
     private CompletableFuture<Answer> start(Request request) {

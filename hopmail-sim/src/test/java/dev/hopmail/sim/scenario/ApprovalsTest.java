@@ -97,6 +97,7 @@ class ApprovalsTest extends GrantedGrid {
         int reading = grid.script(turn -> turn.effect(close("host-1")));
         grid.await(grid.client
                 .source("ops/meters", grid.cluster.topology().map().era())
+                .neverRestarts()
                 .send(CREW, 1, reading));
         grid.runSeconds(1);
 

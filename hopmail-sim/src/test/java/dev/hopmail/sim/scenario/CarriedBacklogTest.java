@@ -86,7 +86,8 @@ class CarriedBacklogTest {
         rig.create("a", "host-1");
         Runnable move = () -> rig.move("a", rig.hostOf("a").equals("host-1") ? "host-5" : "host-1");
         IntStream.range(0, 6).forEach(_ -> move.run());
-        Source source = new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era())));
+        Source source = new ReceiptSource(
+                rig.client.source("ops/log", rig.await(rig.client.era())).neverRestarts());
         rig.await(rig.client.pause("a"));
         rig.await(source.send("a", 0, Instant.ofEpochSecond(1), "block"));
         rig.block("a");

@@ -132,7 +132,9 @@ class CountedSizesTest {
                 rig.await(rig.client.closeLanes("keeper", "ops/" + name));
             }
             case SOURCES ->
-                rig.await(new ReceiptSource(rig.client.source("ops/" + name, rig.await(rig.client.era())))
+                rig.await(new ReceiptSource(rig.client
+                                .source("ops/" + name, rig.await(rig.client.era()))
+                                .neverRestarts())
                         .send("keeper", 1, "event"));
             case EFFECTS -> {
                 rig.breakerDelay = 1_000 * World.SECOND;

@@ -107,7 +107,10 @@ class FirstMessageTest {
     }
 
     private Source creatingSource() {
-        return new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era()))).creating(Rig.TYPE);
+        return new ReceiptSource(rig.client
+                        .source("ops/log", rig.await(rig.client.era()))
+                        .neverRestarts())
+                .creating(Rig.TYPE);
     }
 
     @Test
@@ -129,7 +132,8 @@ class FirstMessageTest {
 
     @Test
     void aRecordThatMustFollowAnotherCreatesNothing() {
-        Source plain = new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era())));
+        Source plain = new ReceiptSource(
+                rig.client.source("ops/log", rig.await(rig.client.era())).neverRestarts());
         assertThat(rig.await(plain.send("f", 1, "first")).problem()).isEqualTo(Problem.UNKNOWN_AGENT);
 
         assertThat(rig.await(creatingSource().send("f", 2, "second")).problem()).isEqualTo(Problem.OUT_OF_ORDER);

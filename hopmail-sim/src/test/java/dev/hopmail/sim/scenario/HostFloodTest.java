@@ -137,7 +137,7 @@ class HostFloodTest {
         var letter = new SourceLetter(1, 0, 0, new Payload("", new byte[10_000]), null);
         var ingest = new AgentRequest.Ingest(
                         "host-1", rig.await(rig.client.era()), SourceMark.NONE, "", false, List.of(letter))
-                .as("host-1", Declaration.NONE.formerly("host-1"));
+                .as("host-1", Declaration.NEVER_RESTARTS.formerly("host-1"));
         Objects.requireNonNull(rig.leaderOf(rig.depotOf(far)).machine().process())
                 .pause(World.SECOND);
 

@@ -105,8 +105,11 @@ class PassesTest {
         Rig rig = fillCollector(1);
         int waiting = rig.inspect("collector").mailbox();
         long era = rig.await(rig.client.era());
-        rig.await(rig.client.source("ops/relay/boot-1", era).send("collector", 1, "sample"));
-        assertThat(rig.await(rig.client.source("ops/relay/boot-2", era).send("collector", 1, "closed"))
+        rig.await(rig.client.source("ops/relay/boot-1", era).neverRestarts().send("collector", 1, "sample"));
+        assertThat(rig.await(rig.client
+                                .source("ops/relay/boot-2", era)
+                                .neverRestarts()
+                                .send("collector", 1, "closed"))
                         .acknowledged())
                 .isTrue();
         rig.send("collector", "note");

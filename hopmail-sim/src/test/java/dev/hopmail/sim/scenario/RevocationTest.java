@@ -154,7 +154,8 @@ class RevocationTest {
     void anOrderThatWasOnItsWayDoesNotActAfterTheRevocation() {
         rig.create("crew", "host-1");
         ClientNode leaver = admin("leaver");
-        Source source = new ReceiptSource(leaver.source("leaver/log", rig.await(leaver.era())));
+        Source source = new ReceiptSource(
+                leaver.source("leaver/log", rig.await(leaver.era())).neverRestarts());
         Runnable release = rig.network.hold(frame -> Rig.carries(frame, Body.Query.class));
         var _ = source.send("crew", 1, "late");
         rig.runSeconds(0.5);
@@ -239,7 +240,9 @@ class RevocationTest {
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Allow(GRANT, true)));
         ClientNode leaver = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, "leaver"));
-        Source source = new ReceiptSource(leaver.source("leaver/alarms", rig.await(leaver.era()))).creating(Rig.TYPE);
+        Source source = new ReceiptSource(
+                        leaver.source("leaver/alarms", rig.await(leaver.era())).neverRestarts())
+                .creating(Rig.TYPE);
         assertThat(rig.await(source.send("early", 1, "trip")).acknowledged()).isTrue();
         return source;
     }

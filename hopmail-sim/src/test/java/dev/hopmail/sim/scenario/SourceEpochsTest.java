@@ -77,7 +77,8 @@ class SourceEpochsTest {
     @Test
     void aSourceCannotNumberItsRecordsInTwoWays() {
         records.send(source.boot("b"), 0, 10);
-        assertThat(records.send(records.source("ops/log/b"), 5, 6)).containsExactly("5 CONFLICT");
+        assertThat(records.send(records.source("ops/log/b").neverRestarts(), 5, 6))
+                .containsExactly("5 CONFLICT");
         assertThat(records.send(source.neverRestarts(), 5, 6)).containsExactly("5 CONFLICT");
         assertThat(records.send(source.epoch(1), 5, 6)).containsExactly("5 CONFLICT");
         records.assertActed(10);
@@ -186,7 +187,7 @@ class SourceEpochsTest {
 
     @Test
     void aDevicesNameFollowsTheRegister() {
-        assertThat(records.send(records.device("host-1", "r"), 0, 1)).containsExactly("0 DENIED");
+        assertThat(records.send(records.device("host-1", "r").boot("b"), 0, 1)).containsExactly("0 DENIED");
         records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
         assertThat(records.send(records.device("host-1", "r").boot("b"), 0, 100))
                 .containsExactly("0 SAVED");

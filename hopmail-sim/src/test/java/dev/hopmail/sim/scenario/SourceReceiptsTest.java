@@ -31,10 +31,6 @@ class SourceReceiptsTest {
     private Source source =
             new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era()))).neverRestarts();
 
-    private void declareNothing() {
-        source = new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era())));
-    }
-
     private CompletableFuture<Receipt> send(int position) {
         return source.send("a", position, NOON.plusSeconds(position), "r" + position);
     }
@@ -101,32 +97,11 @@ class SourceReceiptsTest {
     }
 
     @Test
-    void newRecordsWithNoTimeAreNotTakenForOldOnes() {
-        declareNothing();
-        rig.create("a", "host-1");
-        sendAll(0, 74, i -> source.send("a", i, "old" + i));
-        assertThat(sendAll(33, 44, i -> source.send("a", i, "new" + i)))
-                .extracting(Receipt::problem)
-                .containsOnly(Problem.TOO_OLD);
-        assertThat(sendAll(57, 60, i -> source.send("a", i, i == 57 ? "new" : "old" + i))
-                        .getFirst()
-                        .problem())
-                .as("though a few behind it match")
-                .isEqualTo(Problem.TOO_OLD);
-        source = source.neverRestarts();
-        assertThat(sendAll(33, 74, i -> source.send("a", i, "old" + i))).allMatch(Receipt::acknowledged);
-    }
-
-    @Test
-    void oneFastClockHidesNoLaterRestart() {
-        declareNothing();
+    void oneFastClockSpoilsNoReplay() {
         rig.create("a", "host-1");
         IntFunction<CompletableFuture<Receipt>> old =
                 i -> i == 12 ? source.send("a", i, NOON.plusSeconds(9_000), "fast") : send(i);
         sendAll(0, 74, old);
-        assertThat(rig.await(source.send("a", 44, NOON.plusSeconds(84), "new")).problem())
-                .isEqualTo(Problem.TOO_OLD);
-        source = source.neverRestarts();
         assertThat(sendAll(0, 74, old)).allMatch(Receipt::acknowledged);
     }
 
@@ -259,24 +234,6 @@ class SourceReceiptsTest {
         assertThat(replay.stream().map(rig::await)).allMatch(Receipt::acknowledged);
     }
 
-    @Test
-    void aCounterThatStartsAgainPastTheFirstRecordsWithOldTimesGivesNoDuplicate() {
-        declareNothing();
-        rig.create("a", "host-1");
-        sendAll(0, 200, this::send);
-
-        expectNoDuplicate(rig.await(source.send("a", 100, NOON.plusSeconds(100), "new")));
-    }
-
-    @Test
-    void aPositionThatWasSkippedWithoutAWordManyGapsAgoIsNoDuplicate() {
-        declareNothing();
-        rig.create("a", "host-1");
-        sendAll(0, 400, i -> send(3 * i));
-
-        expectNoDuplicate(rig.await(send(151)));
-    }
-
     @KnownIssue
     void aCounterThatWasFalselyDeclaredNeverToRestartGivesNoDuplicate() {
         rig.create("a", "host-1");
@@ -284,10 +241,5 @@ class SourceReceiptsTest {
 
         Receipt ofNewRecord = rig.await(source.send("a", 100, NOON.plusSeconds(100), "new"));
         ExpectedFailure.rightBehaviour(() -> assertThat(ofNewRecord.status()).isNotEqualTo(Receipt.Status.DUPLICATE));
-    }
-
-    private static void expectNoDuplicate(Receipt ofNewRecord) {
-        assertThat(ofNewRecord.problem()).isEqualTo(Problem.TOO_OLD);
-        assertThat(ofNewRecord.detail()).contains("declare");
     }
 }

@@ -123,7 +123,7 @@ class SourceTest {
         ClientNode scada = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, "scada"));
         long era = rig.await(scada.era());
-        Source source = new ReceiptSource(scada.source("scada/alarms", era)).creating(Rig.TYPE);
+        Source source = new ReceiptSource(scada.source("scada/alarms", era).neverRestarts()).creating(Rig.TYPE);
         assertThat(rig.await(source.send("f-1", 1, "trip")).problem()).isEqualTo(Problem.DENIED);
         CreationGrant grant = new CreationGrant("scada", Rig.TYPE, "f-");
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Allow(grant, true)));
@@ -132,7 +132,7 @@ class SourceTest {
         assertThat(rig.await(source.send("g-1", 1, "trip")).problem()).isEqualTo(Problem.DENIED);
         assertThat(rig.await(source.creating("Other").send("f-2", 1, "trip")).problem())
                 .isEqualTo(Problem.DENIED);
-        assertThat(rig.await(new ReceiptSource(scada.source("ops/log", era)).send("f-1", 1, "trip"))
+        assertThat(rig.await(new ReceiptSource(scada.source("ops/log", era).neverRestarts()).send("f-1", 1, "trip"))
                         .problem())
                 .isEqualTo(Problem.DENIED);
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Allow(grant, false)));
@@ -148,7 +148,9 @@ class SourceTest {
         Runnable unblock = slow.block("a");
         slow.on("x", (turn, _) -> Rig.forgetLastLine(turn));
         List<Problem> heard = new ArrayList<>();
-        Source source = new ReceiptSource(slow.client.source("ops/log", slow.await(slow.client.era())))
+        Source source = new ReceiptSource(slow.client
+                        .source("ops/log", slow.await(slow.client.era()))
+                        .neverRestarts())
                 .retrying((_, failure) -> heard.add(failure.problem()));
         int count = Limits.MAILBOX_MESSAGES + 1_000;
         List<CompletableFuture<Receipt>> sent = IntStream.range(0, count)
@@ -168,8 +170,9 @@ class SourceTest {
     void anAgentHopsWithItsLimitOfSourcesAndRefusesOneMore() {
         rig.create("a", "host-1");
         long era = rig.await(rig.client.era());
-        IntFunction<CompletableFuture<Receipt>> send =
-                i -> new ReceiptSource(rig.client.source("ops/" + "s".repeat(150) + i, era)).send("a", 7, "x");
+        IntFunction<CompletableFuture<Receipt>> send = i -> new ReceiptSource(
+                        rig.client.source("ops/" + "s".repeat(150) + i, era).neverRestarts())
+                .send("a", 7, "x");
         assertThat(IntStream.range(0, Limits.SOURCES).mapToObj(send).toList().stream()
                         .map(rig::await))
                 .allMatch(Receipt::acknowledged);
@@ -184,7 +187,8 @@ class SourceTest {
     @Test
     void aLaneOfTheSameNameIsApart() {
         rig.create("a", "host-1");
-        Source source = new ReceiptSource(rig.client.source("ops/test", rig.await(rig.client.era())));
+        Source source = new ReceiptSource(
+                rig.client.source("ops/test", rig.await(rig.client.era())).neverRestarts());
         for (int i = 0; i < 20; i++) {
             CompletableFuture<Receipt> record = source.send("a", i, "record" + i);
             rig.world.runFor(100L * i * World.MICRO);
@@ -262,7 +266,7 @@ class SourceTest {
 
     @Test
     void aRecordThatIsNotSavedFailsItsFuture() {
-        Source raw = rig.client.source("ops/raw", rig.await(rig.client.era()));
+        Source raw = rig.client.source("ops/raw", rig.await(rig.client.era())).neverRestarts();
         CompletableFuture<Receipt> unsettled = raw.send("nobody", 1, "trip");
         CompletableFuture<Receipt> dead = raw.send("", 1, "trip");
         rig.runSeconds(5);

@@ -11,7 +11,9 @@ import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.UndeclaredSource;
 import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.ParcelFrame;
@@ -59,7 +61,70 @@ class SourceUpgradeTest {
         assertThat(rig.await(source.boot("b").send("a", 0, "x")).detail()).contains("needs level 8");
         assertThatThrownBy(() -> records.order(new RosterRequest.Allow(CreationGrant.ofSource("ops", "old"), true)))
                 .hasMessageContaining("needs level 8");
-        assertThat(rig.await(source.counting(1).send("a", 0, "x")).detail()).contains("needs level 8");
+        assertThat(rig.await(source.neverRestarts().counting(1).send("a", 0, "x"))
+                        .detail())
+                .contains("needs level 8");
+        assertThat(rig.await(source.counting(1).send("a", 0, "x")).detail()).contains("has not declared");
+    }
+
+    @Test
+    void anUndeclaredSourceWorksUntilTheLevelAndThenWaitsForItsDeclaration() {
+        assertThat(records.send(source, 0, 100)).containsExactly("0 SAVED");
+        assertThat(records.send(source, 50, 60)).as("too old to compare").containsExactly("50 TOO_OLD");
+        finalise();
+        assertThat(records.send(source, 90, 110)).containsExactly("90 CONFLICT");
+        assertThat(records.send(source.neverRestarts(), 90, 110)).containsExactly("90 DUPLICATE", "100 SAVED");
+        records.assertActed(110);
+    }
+
+    @Test
+    void theServersNameEachSourceThatTheLevelWouldRefuse() {
+        records.send(source, 0, 1);
+        records.send(records.source("ops/rows").neverRestarts(), 0, 1);
+        records.send(records.source("ops/topic").epoch(3), 0, 1);
+        records.send(records.device("host-1", "old"), 0, 1);
+        records.send(records.device("host-1", "new").neverRestarts(), 0, 1);
+        assertThat(undeclared()).hasSize(2).contains("ops/log").anyMatch(name -> name.matches("host-1/.*/old"));
+
+        rig.move("a", "host-3");
+        records.send(source.neverRestarts(), 1, 2);
+        assertThat(undeclared()).as("though only another depot saw it declared").doesNotContain("ops/log");
+        finalise();
+        assertThat(undeclared()).isEmpty();
+    }
+
+    @Test
+    void aProgramWithManySourcesHidesNoOthers() {
+        records.send(records.device("host-1", "old"), 0, 1);
+        for (int topic = 0; topic < 300; topic++) {
+            records.send(records.source("ops/" + topic), 0, 1);
+        }
+        assertThat(undeclared()).hasSizeLessThan(30).contains("ops/299").anyMatch(name -> name.startsWith("host-1/"));
+    }
+
+    private List<String> undeclared() {
+        return UndeclaredSource.among(rig.await(rig.client.events())).stream()
+                .map(UndeclaredSource::name)
+                .toList();
+    }
+
+    @Test
+    void aDeclaredRecordThatCrossesTheFinalisingIsNotRefused() {
+        records.send(source.neverRestarts(), 0, 1);
+        Runnable release = rig.network.hold(SourceUpgradeTest::isFromBelowLevel8);
+        CompletableFuture<Receipt> sent = source.neverRestarts().send("a", 1, "trip");
+        rig.runSeconds(1);
+        records.order(new RosterRequest.Finalize(Release.CURRENT.newest(), List.of()));
+        release.run();
+        assertThat(rig.await(sent).status()).isEqualTo(Receipt.Status.SAVED);
+        records.assertActed(2);
+    }
+
+    private static boolean isFromBelowLevel8(Frame frame) {
+        return frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.ToAgent to
+                && to.op() instanceof AgentRequest.Ingest ingest
+                && ingest.declared() == null;
     }
 
     @Test
@@ -85,7 +150,6 @@ class SourceUpgradeTest {
         assertThat(records.send(source.neverRestarts(), 50, 51)).containsExactly("50 DUPLICATE");
         finalise();
         assertThat(records.send(source.neverRestarts(), 50, 110)).containsExactly("50 DUPLICATE", "100 SAVED");
-        assertThat(records.send(source, 50, 51)).containsExactly("50 TOO_OLD");
         records.assertActed(110);
     }
 
@@ -100,7 +164,9 @@ class SourceUpgradeTest {
         assertThat(records.sendTimed(source.epoch(5), 70, 71, 0))
                 .as("it could be old")
                 .containsExactly("70 TOO_OLD");
-        assertThat(records.sendTimed(source, 100, 101, 0)).as("a late copy").containsExactly("100 CONFLICT");
+        assertThat(records.sendTimed(source.neverRestarts(), 100, 101, 0))
+                .as("a late copy")
+                .containsExactly("100 CONFLICT");
         records.assertActed(130);
     }
 
@@ -110,7 +176,8 @@ class SourceUpgradeTest {
         finalise();
         assertThat(records.send(source.boot("b1"), 0, 110)).containsExactly("0 DUPLICATE", "100 SAVED");
         assertThat(records.send(source.boot("b2"), 0, 110)).containsExactly("0 SAVED");
-        assertThat(records.send(records.source("ops/log/b1"), 100, 101)).containsExactly("100 CONFLICT");
+        assertThat(records.send(records.source("ops/log/b1").neverRestarts(), 100, 101))
+                .containsExactly("100 CONFLICT");
         records.assertActed(220);
     }
 
@@ -145,7 +212,7 @@ class SourceUpgradeTest {
     @Test
     void aStandbyThatNamesNoBootsCannotTakeADeviceBackToThat() {
         records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
-        Source standby = records.device("host-4", "r").retrying((_, _) -> false);
+        Source standby = records.device("host-4", "r").neverRestarts().retrying((_, _) -> false);
         records.sendTimed(standby, 0, 10, 0);
         finalise();
         records.order(new RosterRequest.Allow(CreationGrant.ofSource("host-4", "device:r"), true));
@@ -158,11 +225,9 @@ class SourceUpgradeTest {
     @Test
     void anEventThatLeftItsHostBeforeTheUpgradeAndComesLateActsOnce() {
         records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
-        Runnable release = rig.network.hold(frame -> frame instanceof CallFrame.Call call
-                && call.request() instanceof AgentRequest.ToAgent to
-                && to.op() instanceof AgentRequest.Ingest ingest
-                && ingest.declared() == null);
-        CompletableFuture<Receipt> sent = records.device("host-1", "r").send("a", 1, "trip");
+        Runnable release = rig.network.hold(SourceUpgradeTest::isFromBelowLevel8);
+        CompletableFuture<Receipt> sent =
+                records.device("host-1", "r").neverRestarts().send("a", 1, "trip");
         rig.runSeconds(1);
         finalise();
         assertThat(rig.await(sent).status()).isEqualTo(Receipt.Status.SAVED);

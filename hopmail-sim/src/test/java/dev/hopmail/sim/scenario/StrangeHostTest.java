@@ -29,7 +29,7 @@ class StrangeHostTest {
         var letter = new SourceLetter(1, 0, 0, Payload.of("trip"), null);
         var ingest = new AgentRequest.Ingest(
                         host, rig.await(rig.client.era()), SourceMark.NONE, "", false, List.of(letter))
-                .as(host, Declaration.NONE.formerly(host));
+                .as(host, Declaration.NEVER_RESTARTS.formerly(host));
         ClientNode caller = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.HOST, host));
 

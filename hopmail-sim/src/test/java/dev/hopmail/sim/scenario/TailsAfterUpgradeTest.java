@@ -35,7 +35,8 @@ class TailsAfterUpgradeTest {
         rig.create("a", "host-1");
         rig.await(rig.client.pause("a"));
         lane = rig.await(rig.client.openLane("ops/both", "a"));
-        Source source = rig.client.source("ops/both", rig.await(rig.client.era()));
+        Source source =
+                rig.client.source("ops/both", rig.await(rig.client.era())).neverRestarts();
         for (int i = 1; i <= ROUNDS; i++) {
             post(i);
             rig.await(source.send("a", i, "record " + i));

@@ -12,6 +12,7 @@ import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.source.Deduplicator;
 import dev.hopmail.core.source.EpochMark;
 import dev.hopmail.core.source.Fate;
@@ -50,11 +51,9 @@ public final class SourceRules {
     static Answer ingest(Rules rules, Resident agent, AgentRequest.Ingest ingest, String caller) {
         if (rules.follows(OldRule.SOURCES_GUESSED)) {
             return ingestInFormat7(rules, agent, ingest, caller);
-        } else if (ingest.byHost() && ingest.declaration().formerName().isEmpty() && !agent.sources.isEmpty()) {
-            // It left its host below level 8, and a later copy may have been saved under the device's name.
-            return new AgentAnswer.Ingested(
-                    List.of(),
-                    new ServerAnswer.Refused(Problem.OVERLOADED, "its host must send it under its device's name"));
+        } else if (ingest.declared() == null && !agent.sources.isEmpty()) {
+            // It entered below level 8. A later copy may have been saved since, under an epoch or its device's name.
+            return new AgentAnswer.Ingested(List.of(), SourceChecks.sentBelowLevel8(ingest.source()));
         }
         Deduplicator source = deduplicator(agent, ingest);
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
