@@ -97,6 +97,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Address books](address-books.md) |
 | | [Relays between leaders](relays.md) |
 | | [Where the grid's time goes](where-time-goes.md) |
+| | [Leaving a starved leader](stopovers.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
 | | [How few servers carry the fleet](fewest-servers.md) |
 | | [Sharing an overload](sharing-overload.md) |

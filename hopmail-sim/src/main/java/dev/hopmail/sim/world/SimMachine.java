@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimMachine {
     boolean warmingUp;
     double workTimes = 1;
+    int stolenPercent;
     double probeTimes = 1;
 
     private static final long START_MICROS =
@@ -172,6 +173,12 @@ public final class SimMachine {
     public void slowProcessor(double workTimes, double probeTimes) {
         this.workTimes = workTimes;
         this.probeTimes = probeTimes;
+    }
+
+    /** A hypervisor withholds that much of its time, which slows its nodes' work and shows in {@code Env.stolenPercent}. */
+    public void withhold(int percent) {
+        stolenPercent = percent;
+        workTimes = 100.0 / (100 - percent);
     }
 
     /** Sets what its nodes' {@code Env.warmingUp} says. */

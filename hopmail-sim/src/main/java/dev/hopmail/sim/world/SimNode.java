@@ -278,6 +278,11 @@ public final class SimNode implements LinkOwner {
     }
 
     @Override
+    public int stolenPercent() {
+        return process.machine().stolenPercent;
+    }
+
+    @Override
     public long busyNanos() {
         return busyNanos;
     }

@@ -43,6 +43,62 @@ final class GroupMoves {
         this.standings = standings;
     }
 
+    /**
+     * Takes a depot off a starved machine at once. Such a leader would need many seconds to copy it. So if no member has room, it stops
+     * over at one that leads another depot, which makes the copy. See journal/stopovers.md.
+     */
+    Optional<Step> evacuate(Group group) {
+        String first = group.members().getFirst();
+        boolean copying = group.joining().contains(first) && group.leaving().contains(standings.leader(group));
+        String starved = copying ? standings.leader(group) : first;
+        if (topology.district(group.id()).isEmpty() || !standings.starved(starved, behind(group))) {
+            return Optional.empty();
+        }
+        String why = starved + " has " + standings.stolen(starved) + "% of its time withheld";
+        Predicate<String> near = server -> region(server).equals(region(starved)) || !standings.remote(server);
+        Optional<String> shelter = group.members().stream()
+                .skip(1)
+                .filter(member -> !group.joining().contains(member) && standings.canShelter(member, group))
+                .filter(near)
+                .min(Comparator.<String, Boolean>comparing(member -> !member.equals(standings.leader(group)))
+                        .thenComparingInt(member -> standings.loadBeside(member, group) / Standings.NO_DEPOT)
+                        .thenComparingLong(standings::stolen));
+        if (copying) {
+            return shelter.map(member -> stopover(group, starved, member, why));
+        }
+        Optional<Step> copy =
+                shelter.filter(member -> standings.hasRoom(member, group, 0)).isPresent()
+                        ? Optional.empty()
+                        : replace(group, first, 0, near.and(server -> standings.canTakeIn(server, group)), MEMBER, why);
+        if (copy.isEmpty()) {
+            return shelter.map(member -> displace(group, member, group.members().size() - 1, why));
+        }
+        return shelter.map(member -> stopover(copy.get().next(), starved, member, why))
+                .or(() -> copy);
+    }
+
+    /** The group's first member, which is still being copied, is owed the lead. The shelter has it meanwhile. */
+    private static Step stopover(Group group, String from, String shelter, String why) {
+        String newcomer = group.members().getFirst();
+        return new Step(
+                placing(group, shelter, 0), MEMBER, from, shelter, why + "; " + newcomer + " is to follow", newcomer);
+    }
+
+    /** Gives a depot that shares its server to the member that is owed it, as soon as that can lead. */
+    Optional<Step> endStopover(Group group) {
+        String first = group.members().getFirst();
+        String owed = survey.balance().usualLeader(group);
+        return standings.large
+                        && !group.moving()
+                        && !owed.equals(first)
+                        && group.members().contains(owed)
+                        && !topology.district(group.id()).isEmpty()
+                        && !standings.hasRoom(first, group, 0)
+                        && standings.canTakeIn(owed, group)
+                ? Optional.of(displace(group, owed, group.members().size() - 1, crowding(first, group)))
+                : Optional.empty();
+    }
+
     /** Takes a depot off a processor that cannot carry it. Its hosts would move instead, were every processor as busy with it. */
     Optional<Step> unburden(Group group) {
         String first = group.members().getFirst();
@@ -56,6 +112,7 @@ final class GroupMoves {
         boolean judgedByTurns = depot.hot()
                 && !standings.newlyLed(group.id())
                 && !survey.rescuing()
+                && !standings.shelters(first)
                 && depot.overloadAge() > LASTING_NANOS;
         double cost = Math.max(standings.cost(first), judgedByTurns ? standings.costOfTurns(depot) : 0);
         // A cold leader does not say how busy it is.
@@ -67,7 +124,7 @@ final class GroupMoves {
                                 server -> Standings.SLOWER * standings.cost(server) <= cost,
                                 true,
                                 standings.slowness(first, cost))
-                        .map(Step::forOverload);
+                        .map(step -> standings.robbed(first) ? step : step.forOverload());
     }
 
     /** Takes the lead off a slow server, or a depot off a feeble one. */
@@ -97,6 +154,7 @@ final class GroupMoves {
                 || group.moving()
                 || !survey.knows(group.id())
                 || topology.district(group.id()).isEmpty()
+                || standings.shelters(leader)
                 || standings.hasRoom(leader, group, -Standings.SLACK)) {
             return Optional.empty();
         }

@@ -92,7 +92,11 @@ public final class HostMoves {
         }
         List<Integer> calm = topology.depots().stream().filter(this::calm).toList();
         for (int source : topology.depots()) {
-            if (calm.isEmpty() || !survey.knows(source) || !survey.depot(source).hot() || standings.newlyLed(source)) {
+            if (calm.isEmpty()
+                    || !survey.knows(source)
+                    || !survey.depot(source).hot()
+                    || standings.newlyLed(source)
+                    || standings.shelters(topology.members(source).getFirst())) {
                 continue;
             }
             Survey.Depot hot = survey.depot(source);

@@ -7,6 +7,7 @@ import dev.hopmail.core.roster.Decision;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class PlacementPlanner {
         }
 
         boolean copies() {
-            return next.joining().contains(to);
+            return next.joining().contains(to) || next.joining().contains(Objects.requireNonNullElse(displaced, to));
         }
     }
 
@@ -79,6 +80,8 @@ public final class PlacementPlanner {
         GroupMoves groups = new GroupMoves(survey, planner.standings);
         HostMoves hosts = new HostMoves(survey, planner.standings);
         if (due) {
+            planner.spend(groups::endStopover);
+            planner.spend(groups::evacuate);
             planner.spend(groups::unburden);
             planner.spend(groups::relieve);
             planner.spend(groups::separate);
@@ -113,7 +116,7 @@ public final class PlacementPlanner {
                 Invariant.check(step.next().members().size() == group.members().size(), "a move keeps a group's size");
                 budget -= step.copies() ? COPY_COST : 1;
                 copiesLeft -= step.copies() ? 1 : 0;
-                standings.moved(group, step.next());
+                standings.moved(group, step);
                 groups.remove(group);
                 steps.add(step);
             }

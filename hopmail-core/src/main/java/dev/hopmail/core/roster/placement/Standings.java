@@ -32,6 +32,14 @@ final class Standings {
     // In percent of a machine's time, unless the median server loses half or two thirds as much.
     private static final int MUCH_STOLEN = 25;
     private static final int LITTLE_STOLEN = 17;
+
+    // The same for the last few seconds. A spell of the first nearly always lasts, and makes most of a leader's mail
+    // late.
+    private static final int STARVED = 40;
+    private static final int STARVED_IF_BEHIND = 30;
+
+    /** Two depots, for the seconds that a copy takes. */
+    private static final int STOPOVER_CAPACITY = 250;
     /** One processor is clearly slower than another if work takes it this many times as long. */
     static final double SLOWER = 1.4;
     /** A lost region's agents add about this much to every other depot. */
@@ -68,6 +76,9 @@ final class Standings {
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<String, Integer> loads = new HashMap<>();
     private final Map<String, Integer> joined = new HashMap<>();
+
+    /** By group, the newcomer that is to lead it after a stopover. */
+    private final Map<Integer, String> awaited = new HashMap<>();
 
     Standings(Survey survey) {
         this.survey = survey;
@@ -113,6 +124,7 @@ final class Standings {
                 case ROSTER -> 0;
             };
             groupLoads.put(group.id(), (int) Math.max(1, Math.round(load)));
+            await(group, survey.balance().usualLeader(group));
             count(group, 1);
         }
         busyPerTurn = medianOfDepots(group -> busyPerTurn(survey.depot(group.id())));
@@ -176,6 +188,42 @@ final class Standings {
                         || server(name).stolenPercent() > Math.max(MUCH_STOLEN, 2 * medianStolen));
     }
 
+    /** Whether so much of its time is being withheld that it can neither carry a depot nor copy one quickly. */
+    boolean starved(String name, boolean behind) {
+        return large
+                && measured(name)
+                && server(name).stolenNowPercent() >= Math.max(behind ? STARVED_IF_BEHIND : STARVED, 2 * medianStolen);
+    }
+
+    /** Whether more than the usual time is withheld from it, now or lately. That passes within minutes. */
+    boolean robbed(String name) {
+        return stolen(name) > Math.max(LITTLE_STOLEN, medianStolen * 3 / 2);
+    }
+
+    long stolen(String name) {
+        return Math.max(server(name).stolenPercent(), server(name).stolenNowPercent());
+    }
+
+    /** Whether that server could lead that depot for a while, even beside another. It need only beat a starved one. */
+    boolean canShelter(String name, Group group) {
+        return available(name)
+                && !slow(name)
+                && !feeble(name)
+                && !robbed(name)
+                && loadBeside(name, group) + load(group) <= STOPOVER_CAPACITY;
+    }
+
+    /** The same, for good. */
+    boolean canTakeIn(String name, Group group) {
+        return canShelter(name, group) && !resting(name) && hasRoom(name, group, 0) && carries(name, group);
+    }
+
+    /** Whether it leads a depot that is on its way to a newcomer. */
+    boolean shelters(String name) {
+        return awaited.keySet().stream()
+                .anyMatch(id -> survey.topology().members(id).getFirst().equals(name));
+    }
+
     /** Whether it is too early to judge that depot by how busy its leader is. A small cluster's servers have all led before. */
     boolean newlyLed(int depot) {
         return large && survey.depot(depot).ledAge() < TRIAL_NANOS;
@@ -187,13 +235,26 @@ final class Standings {
         if (!leader(group).equals(group.members().getFirst())) {
             loads.merge(leader(group), sign * load(group), Integer::sum);
         }
+        if (awaited.containsKey(group.id())) {
+            loads.merge(awaited.get(group.id()), sign * load(group), Integer::sum);
+        }
+    }
+
+    private void await(Group group, String owed) {
+        boolean awaits = large
+                && group.joining().contains(owed)
+                && !owed.equals(group.members().getFirst());
+        awaited.compute(group.id(), (_, _) -> awaits ? owed : null);
     }
 
     /** Notes a planned change. */
-    void moved(Group old, Group next) {
+    void moved(Group old, PlacementPlanner.Step step) {
+        Group next = step.next();
         count(old, -1);
+        await(next, Objects.requireNonNullElse(step.displaced(), ""));
+        String first = next.members().getFirst();
         // A newcomer takes a while to lead.
-        if (!next.moving() && !old.members().getFirst().equals(next.members().getFirst())) {
+        if (!next.joining().contains(first) && !old.members().getFirst().equals(first)) {
             leaders.remove(old.id());
         }
         count(next, 1);
@@ -215,8 +276,9 @@ final class Standings {
 
     /** What that server leads apart from that group. */
     int loadBeside(String server, Group group) {
-        boolean counted =
-                server.equals(leader(group)) || server.equals(group.members().getFirst());
+        boolean counted = server.equals(leader(group))
+                || server.equals(group.members().getFirst())
+                || server.equals(awaited.get(group.id()));
         return loads.getOrDefault(server, 0) - (counted ? load(group) : 0);
     }
 
@@ -236,7 +298,7 @@ final class Standings {
         return group.kind() != Kind.DEPOT
                 || (!feeble(name)
                         && probe(name, commonProbeNanos) <= STRONG
-                        && server(name).stolenPercent() <= Math.max(LITTLE_STOLEN, medianStolen * 3 / 2)
+                        && !robbed(name)
                         && (cost(name) <= STRONG || busy < HostMoves.HOT));
     }
 
@@ -340,12 +402,14 @@ final class Standings {
     }
 
     private boolean looksSound(String name) {
+        // A leader would leave a slow disk by itself.
+        return available(name) && quick(server(name)) && server(name).diskNanos() <= 2 * medianDiskNanos;
+    }
+
+    private boolean available(String name) {
         return measured(name)
                 && (cold || !server(name).cold())
-                && quick(server(name))
                 && !weak(name)
-                // A leader would leave a slow disk by itself.
-                && server(name).diskNanos() <= 2 * medianDiskNanos
                 && !survey.topology().map().retiring().contains(name);
     }
 

@@ -43,6 +43,7 @@ public record Survey(
      * @param chronicNanos what three quarters of the last three minutes reached, or 0 in the first two
      * @param probeNanos what its processor has taken for a fixed piece of work in the last minute, or 0
      * @param stolenPercent how much of its processor time has been withheld in the last half minute
+     * @param stolenNowPercent the same, for most of the last five seconds
      * @param cold whether it has just started
      * @param trialNanos the median of the first seconds after it was last given a lead, or 0
      * @param parts the latest delay's, for people
@@ -62,6 +63,7 @@ public record Survey(
             long chronicNanos,
             long probeNanos,
             long stolenPercent,
+            long stolenNowPercent,
             boolean cold,
             long trialNanos,
             String parts,

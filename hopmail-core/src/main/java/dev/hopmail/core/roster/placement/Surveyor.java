@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps what servers and leaders tell the roster's leader, and sums it up as a {@link Survey}. */
 public final class Surveyor {
+    private static final int LATEST_REPORTS = 5;
     private static final int RECENT_REPORTS = 9;
     private static final int LASTING_REPORTS = 60;
     private static final int CHRONIC_REPORTS = 180;
@@ -37,6 +38,7 @@ public final class Surveyor {
         final Samples chronic = new Samples(CHRONIC_REPORTS);
         final Samples abroad = new Samples(LASTING_REPORTS);
         final Samples stolen = new Samples(LASTING_REPORTS / 2);
+        final Samples stolenNow = new Samples(LATEST_REPORTS);
         final Samples probes = new Samples(LASTING_REPORTS);
         final Map<Integer, Long> laggedAt = new TreeMap<>();
         RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, 0, 0, false, List.of());
@@ -102,7 +104,7 @@ public final class Surveyor {
         Server server = server(name);
         if (age(server.heardAt) > FRESH_NANOS) {
             server.reports = 0;
-            List.of(server.lasting, server.chronic, server.abroad, server.stolen, server.probes)
+            List.of(server.lasting, server.chronic, server.abroad, server.stolen, server.stolenNow, server.probes)
                     .forEach(Samples::clear);
         }
         long delay = vitals.stallNanos() + vitals.lineNanos();
@@ -110,6 +112,7 @@ public final class Surveyor {
         server.lasting.add(delay);
         server.chronic.add(delay);
         server.stolen.add(vitals.stolenPercent());
+        server.stolenNow.add(vitals.stolenPercent());
         server.abroad.add(vitals.abroadNanos());
         if (vitals.probeNanos() > 0) {
             server.probes.add(vitals.probeNanos());
@@ -238,6 +241,7 @@ public final class Surveyor {
                 3 * server.reports >= 2 * CHRONIC_REPORTS ? server.chronic.quantile(0.25) : 0,
                 server.probes.quantile(0.5),
                 server.stolen.quantile(0.5),
+                server.stolenNow.quantile(0.5),
                 fresh && vitals.cold(),
                 server.trialNanos,
                 "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),

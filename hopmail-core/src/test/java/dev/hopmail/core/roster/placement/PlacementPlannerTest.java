@@ -52,6 +52,7 @@ final class PlacementPlannerTest {
     private long abroadNanos = 20 * MILLI;
     private final Set<String> cold = new HashSet<>();
     private final Map<String, Long> stolen = new HashMap<>();
+    private final Map<String, Long> stolenNow = new HashMap<>();
     private final Map<String, List<Integer>> strays = new HashMap<>();
     private boolean chronic = true;
     private Topology topology = GRID;
@@ -97,6 +98,7 @@ final class PlacementPlannerTest {
                         chronic ? nanos : 0,
                         probes.getOrDefault(name, MILLI),
                         stolen.getOrDefault(name, 0L),
+                        stolenNow.getOrDefault(name, 0L),
                         cold.contains(name),
                         0,
                         "",
@@ -258,6 +260,32 @@ final class PlacementPlannerTest {
         assertThat(depotLeaders())
                 .doesNotHaveDuplicates()
                 .allMatch(name -> stolen.get(name) <= (before.contains(name) ? 22 : 10));
+    }
+
+    @Test
+    void manyStarvedLeadersAreLeftInOneRoundAndEachDepotEndsOnAServerOfItsOwn() {
+        abroadNanos = 0;
+        List<Integer> struck = GRID.depots().stream().filter(id -> id % 14 == 0).toList();
+        struck.forEach(depot -> GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 50L)));
+
+        List<List<Step>> rounds = settle();
+
+        assertThat(rounds.getFirst())
+                .hasSameSizeAs(struck)
+                .noneMatch(step -> step.next().joining().contains(step.to()));
+        assertThat(depotLeaders()).doesNotHaveDuplicates().noneMatch(stolenNow::containsKey);
+    }
+
+    @Test
+    void aServerIsBarredForAnHourForASlowProcessorButNotForWithheldTime() {
+        int depot = GRID.depots().getFirst();
+        report(depot, 90, Survey.NEVER);
+        stolen.put(first(depot), 35L);
+        assertThat(plan().steps()).singleElement().matches(step -> !step.overloaded());
+
+        stolen.clear();
+        probes.put(first(depot), 2 * MILLI);
+        assertThat(plan().steps()).singleElement().matches(Step::overloaded);
     }
 
     @Test
