@@ -138,18 +138,54 @@ A few depots were working off the blackout's backlog throughout, so the tail fel
 
 ### Why the last were last
 
-The logs showed two faults of placement, which `UnevenProcessorsTest` now has. Both are fixed, and **the grid has not run since.**
+The logs showed two faults of placement, which `UnevenProcessorsTest` now has. Both were fixed before the third run.
 
 1. **No member moved while its depot was behind.** Depot 139 stayed for three minutes on a server with two cores withheld, and its mail waited for up to 114 s. It moved 0.2 s after it had caught up.
 2. **A leader that was to leave gave the lead at once to another old member,** and not to the newcomer that was to follow it. That member often led a depot already, and kept both for half a minute. One server led three.
+
+## The questions of the third run
+
+1. Do the two fixes to placement end the tail after the blackout, and shorten the calm one? Only 200 uneven machines show which of them turn slow, and how fast.
+2. What keeps the driver's clients busy for 35 s after the blackout? They have lines to 180 groups and 411,000 calls, which no run on one machine has. The driver runs with a flight recording.
+
+## The third table
+
+On `85174506`, once, on machines as noisy as before. All five checks held for 300 million messages, at 999,732 a second.
+
+| The calm minute, ms | Typical (p40 to p60) | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|
+| **The limit**, at p50, p99 and p99.9 | 26 | 144 | 1,228 |
+| **Measured**, at the same | 98 | 1,170 | 6,468 |
+| Mean wait of the sender to run, with any hop | 1 | 2,142 | 6,982 |
+| Its turn commits | 33 | 164 | 165 |
+| Delivery, with any hop of the receiver | 42 | 741 | 1,387 |
+| The receiver's turn commits | 23 | 96 | 64 |
+
+The floor's p99.9 was 289 to 357 ms in the other windows. The two fixes did end the tail after the blackout: the last window's p99.9 fell from 47.7 s to 3.2, and the bystanders' from 32 s to 7.1.
+Only one or two servers led two depots outside the blackout.
+
+| Phase, s | Bound | Half done | 90% | The last |
+|---|---|---|---|---|
+| Agents answer the bench after their leader is killed | 1 | 3.5 | 3.9 | 4.5 |
+| Agents answer the bench after a region's blackout | 10 | 46.8 | 55.6 | 65.0 |
+
+| Where messages of over 250 ms lost most of their time | Leaders in calm | Their share |
+|---|---|---|
+| A slower machine: over a core withheld | 12 | 67% |
+| Half a core to one withheld | 22 | 13% |
+| A leader of under 8 s | 3 | 9% |
+| More work: two depots on one server | 1 | 0% |
+| A fit machine, waiting for others | 102 | 9% |
+
+The last were last because a depot needed 20 to 50 s to [leave a starved leader](stopovers.md). The guess about the driver was wrong: its clients used only two cores in all, so they were waiting and not computing.
+
+## The questions of the fourth run
+
+1. Do [stopovers](stopovers.md) shorten the tail? The simulator has no model of what a second depot costs a real machine, nor of how withheld time comes and goes.
+2. Do clients now reach their agents within seconds of a blackout?
 
 ## What stands in the way
 
 - **A leader needs about 2.2 cores, and the tunnel takes over half of them.** A machine with one core withheld cannot lead, and a sixth of the machines were like that at any time. With 140 depots on 200 servers, and 160 in the blackout, placement has almost no slack.
 - **Which machines are slow changes within minutes.** Withheld time correlates at 0.8 with that of 20 s before, and at 0.4 with that of three minutes before. It also rises once a machine leads. Placement takes about ten seconds to notice. One depot in 140 that is behind for a seventh of the time already sets the p99.9.
 - **The typical message spends about 45 ms in gaps,** which is the price of halving its packets. So it cannot come within twice the floor's 27 ms while packets cost 60 µs each.
-
-## The questions of the third run
-
-1. Do the two fixes to placement end the tail after the blackout, and shorten the calm one? Only 200 uneven machines show which of them turn slow, and how fast.
-2. What keeps the driver's clients busy for 35 s after the blackout? They have lines to 180 groups and 411,000 calls, which no run on one machine has. The driver runs with a flight recording.
