@@ -94,34 +94,45 @@ final class ConnectorThread implements Connector, AutoCloseable {
 
     @Override
     public void start(Inlet inlet) {
-        var _ = run(
-                "start",
-                () -> connector.start(new Inlet() {
-                    @Override
-                    public String host() {
-                        return inlet.host();
-                    }
+        var _ = run("start", () -> {
+            boolean started = false;
+            try {
+                connector.start(relayed(inlet));
+                started = true;
+            } finally {
+                // Otherwise its devices' events would go unheard, and only this host's log would say so.
+                inlet.reachable("the devices of the failed connector %.100s".formatted(name), started);
+            }
+        });
+    }
 
-                    @Override
-                    public Source source(String device) {
-                        String source = DeviceNames.sourceOf(device);
-                        return new Relayed(
-                                inlet.source(device),
-                                receipts,
-                                (epoch, event, receipt) -> deadEvents.review(source, epoch, event, receipt),
-                                "");
-                    }
+    private Inlet relayed(Inlet inlet) {
+        return new Inlet() {
+            @Override
+            public String host() {
+                return inlet.host();
+            }
 
-                    @Override
-                    public Spool spool(String device) {
-                        return new RelayedSpool(inlet.spool(device), receipts);
-                    }
+            @Override
+            public Source source(String device) {
+                String source = DeviceNames.sourceOf(device);
+                return new Relayed(
+                        inlet.source(device),
+                        receipts,
+                        (epoch, event, receipt) -> deadEvents.review(source, epoch, event, receipt),
+                        "");
+            }
 
-                    @Override
-                    public void reachable(String device, boolean now) {
-                        inlet.reachable(device, now);
-                    }
-                }));
+            @Override
+            public Spool spool(String device) {
+                return new RelayedSpool(inlet.spool(device), receipts);
+            }
+
+            @Override
+            public void reachable(String device, boolean now) {
+                inlet.reachable(device, now);
+            }
+        };
     }
 
     @Override

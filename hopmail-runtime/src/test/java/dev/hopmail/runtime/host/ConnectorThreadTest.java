@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.Source;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -17,7 +20,7 @@ class ConnectorThreadTest {
     private final CompletableFuture<Connector.Result> library = new CompletableFuture<>();
     private final List<String> begun = new CopyOnWriteArrayList<>();
 
-    private final class Blocking implements Connector {
+    private class Blocking implements Connector {
         @Override
         public boolean storesIds() {
             return false;
@@ -48,6 +51,44 @@ class ConnectorThreadTest {
             assertThat(last.join().confirmed()).isTrue();
             assertThatThrownBy(late::join).hasCauseInstanceOf(AttemptException.class);
             assertThat(begun).containsExactly("first", "last");
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aConnectorThatFailsToStartCountsAsOutOfReachUntilItStarts() throws InterruptedException {
+        BlockingQueue<String> said = new LinkedBlockingQueue<>();
+        Connector.Inlet inlet = new Connector.Inlet() {
+            @Override
+            public String host() {
+                return "host-1";
+            }
+
+            @Override
+            public Source source(String name) {
+                throw new IllegalArgumentException("two connectors report " + name);
+            }
+
+            @Override
+            public void reachable(String device, boolean now) {
+                said.add(device + " " + now);
+            }
+        };
+        Connector failsOnce = new Blocking() {
+            private int starts;
+
+            @Override
+            public void start(Inlet given) {
+                if (starts++ == 0) {
+                    var _ = given.source("relay");
+                }
+            }
+        };
+        try (ConnectorThread connector = new ConnectorThread("yard", failsOnce, new DeadEvents(null))) {
+            connector.start(inlet);
+            assertThat(said.take()).isEqualTo("the devices of the failed connector yard false");
+            connector.start(inlet);
+            assertThat(said.take()).isEqualTo("the devices of the failed connector yard true");
         }
     }
 }
