@@ -105,6 +105,21 @@ class ApprovalsTest extends GrantedGrid {
     }
 
     @Test
+    void norIsOneThatWasForgottenWhileItsRecordWaited() {
+        grid.await(grid.client.pause(CREW));
+        grid.await(grid.client
+                .source("ops/meters", grid.cluster.topology().map().era())
+                .neverRestarts()
+                .send(CREW, 1, grid.script(turn -> turn.effect(close("host-1")))));
+        grid.await(grid.client.forgetSourcesAcceptingRepeats(CREW, "ops/meters"));
+        assertThat(grid.await(grid.client.sources(CREW))).isEmpty();
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(1);
+
+        assertNeedsBoth();
+    }
+
+    @Test
     void whoeverSendsSkippedMailAgainCannotApproveItAlone() {
         AtomicBoolean broken = new AtomicBoolean(true);
         grid.await(grid.client.sender("ops/old").send(CREW, grid.script(turn -> {

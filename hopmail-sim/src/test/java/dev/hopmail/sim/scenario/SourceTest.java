@@ -179,6 +179,14 @@ class SourceTest {
         assertThat(rig.await(send.apply(-1)).detail()).contains("limit of 4096 sources");
         rig.move("a", "host-5");
         assertThat(rig.await(rig.client.sources("a"))).hasSize(Limits.SOURCES);
+        rig.await(rig.client.pause("a"));
+        rig.await(rig.client.sender("ops/waits").send("a", "x"));
+        rig.await(rig.client.forgetSourcesAcceptingRepeats("a", "ops/" + "s".repeat(150) + 0));
+        assertThat(rig.await(send.apply(-1)).detail()).as("while mail waits").contains("limit of 4096 sources");
+        rig.await(rig.client.resume("a"));
+        rig.until(() -> rig.handled("a") == Limits.SOURCES + 1);
+        rig.runSeconds(1);
+        assertThat(rig.await(send.apply(-1)).status()).isEqualTo(Receipt.Status.SAVED);
         rig.await(rig.client.retire("a"));
         rig.until(() -> rig.copies() == 0);
         assertThat(rig.await(send.apply(4_000)).status()).isEqualTo(Receipt.Status.DUPLICATE);

@@ -50,6 +50,11 @@ class TailsAfterUpgradeTest {
     }
 
     private void finaliseAndHop() {
+        finalise();
+        hop();
+    }
+
+    private void finalise() {
         rig.cluster.machines().stream()
                 .filter(machine -> !rig.cluster.clientMachines().contains(machine))
                 .forEach(machine -> {
@@ -60,6 +65,9 @@ class TailsAfterUpgradeTest {
                 });
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Finalize(Release.CURRENT.newest(), List.of())));
         rig.runSeconds(5);
+    }
+
+    private void hop() {
         rig.allowBlocking();
         rig.on("letter 1", (_, _) -> Fiber.sleep(World.SECOND));
         rig.await(rig.client.resume("a"));
@@ -85,6 +93,18 @@ class TailsAfterUpgradeTest {
         }
 
         finaliseAndHop();
+    }
+
+    @Test
+    void soItIsIfTheSourceIsForgottenAfterwards() {
+        gatherBacklog();
+        finalise();
+        rig.await(rig.client.forgetSourcesAcceptingRepeats("a", "ops/both"));
+        for (int i = ROUNDS + 1; i <= 2 * ROUNDS; i++) {
+            post(i);
+        }
+
+        hop();
     }
 
     @Test

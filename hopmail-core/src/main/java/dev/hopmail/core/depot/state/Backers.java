@@ -23,7 +23,7 @@ public record Backers(String requester, List<String> approvers) {
             return null;
         }
         String sender = input.key().substring(1);
-        // A device's name is enough, since its source may have been forgotten while the event waited.
+        // A device's name is enough, since below level 8 its source may have been forgotten while the event waited.
         boolean record = agent.sources.containsKey(sender)
                 || !DeviceNames.deviceOf(sender).isEmpty();
         return record || Skips.wasResent(agent, input) ? null : new Backers(sender.split("/", 2)[0], List.of());

@@ -10,7 +10,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.state.compat.Format7Marks;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.source.Deduplicator;
@@ -130,6 +129,9 @@ public final class SourceRules {
         if (conflict != null) {
             return new ServerAnswer.Refused(Problem.CONFLICT, conflict);
         }
+        if (agent.sources.size() >= Limits.SOURCES && !agent.sources.containsKey(ingest.source())) {
+            dropBlanks(agent);
+        }
         // A device's name or a granted one is not its caller's own.
         String owner = ingest.source().split("/", 2)[0];
         ServerAnswer.Refused hindrance = hindrance(agent, ingest, source.last(), owner);
@@ -180,13 +182,17 @@ public final class SourceRules {
 
     /** Obeys an order to forget, or says why it cannot. */
     static @Nullable String forget(Rules rules, Resident agent, String name, boolean acceptsRepeats) {
-        List<String> sources = under(agent, name);
-        if (acceptsRepeats) {
+        List<String> sources = under(agent, name).stream()
+                .filter(source -> !isBlank(agent.sources.get(source)))
+                .toList();
+        if (acceptsRepeats
+                && !rules.follows(OldRule.SOURCES_GUESSED)
+                && agent.mailbox().waiting() > 0) {
+            // Only its name tells the records that may still wait from a client's letters, which count towards an
+            // approval.
+            sources.forEach(source -> agent.markSource(source, SourceMark.of(Progress.NONE)));
+        } else if (acceptsRepeats) {
             sources.forEach(agent::forgetSource);
-            if (Feature.MAILBOX_TAILS.existsAt(rules.format)) {
-                // Nothing else would tell the records that still wait from the letters of a lane of the same name.
-                sources.stream().filter(agent.outside::containsKey).forEach(agent::closeLaneKeepingNumber);
-            }
         } else {
             Map<String, SourceMark> next = new LinkedHashMap<>();
             for (String source : sources) {
@@ -207,6 +213,20 @@ public final class SourceRules {
         return sources.isEmpty() ? agent.name + " has had no record of " + name : null;
     }
 
+    /** Whether it only keeps the name of a source that was forgotten while mail waited. */
+    private static boolean isBlank(@Nullable SourceMark mark) {
+        return mark != null && Progress.NONE.equals(mark.progress());
+    }
+
+    /** Frees their places for a new source, once no record of theirs can be waiting. */
+    private static void dropBlanks(Resident agent) {
+        if (agent.mailbox().waiting() == 0) {
+            List.copyOf(agent.sources.keySet()).stream()
+                    .filter(source -> isBlank(agent.sources.get(source)))
+                    .forEach(agent::forgetSource);
+        }
+    }
+
     private static List<String> under(Resident agent, String name) {
         return agent.sources.keySet().stream()
                 .filter(new Identity(Identity.Role.SEND, name)::owns)
@@ -216,6 +236,9 @@ public final class SourceRules {
     public static Answer list(Resident agent) {
         List<SourcePosition> positions = new ArrayList<>();
         agent.sources.forEach((source, mark) -> {
+            if (isBlank(mark)) {
+                return;
+            }
             Progress progress = mark.current();
             EpochMark latest = progress.latest();
             positions.add(new SourcePosition(
