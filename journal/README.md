@@ -172,6 +172,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The other interfaces](interfaces.md) |
 | | [What one key can do](one-key.md) |
 | | [When a client repeats a call](client-repeats.md) |
+| | [A client that is too busy to listen](busy-clients.md) |
 | | [A refusal is not a success, and a setting is not a hint](refusals-and-settings.md) |
 | | [Naming a failure, and remembering trouble](skips-and-events.md) |
 | | [A leader that nobody new can reach](unreachable-leader.md) |

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One call, from its first transmission to its answer. */
 final class Attempt {
+    static final int NO_GROUP = Integer.MIN_VALUE;
+
     /** Where a call goes. */
     sealed interface Target {}
 
@@ -95,8 +97,8 @@ final class Attempt {
     /** Its caller fences stray copies itself, and so is told of a refusal even in doubt. */
     boolean fences;
 
-    /** The group that it last went to. */
-    int group = Integer.MIN_VALUE;
+    /** The group that it last went to. {@link PendingCalls} sets it. */
+    int group = NO_GROUP;
 
     private Phase phase = new BackingOff(false);
 

@@ -26,7 +26,6 @@ import dev.hopmail.core.route.Place;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
@@ -44,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Calls {
     private static final long TICK_NANOS = 10_000_000;
+    /** How many waiting calls a tick should look at. */
+    private static final int CALLS_A_TICK = 500;
+
     private static final long PAUSE_NANOS = 20_000_000;
     /** How long a refusal waits for the answers to other copies. */
     private static final long DOUBT_NANOS = 2_000_000_000;
@@ -54,7 +56,7 @@ final class Calls {
 
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
 
-    private record Retry(long at, Attempt call) {}
+    private record Retry(long at, long id, Attempt call) {}
 
     private final Env env;
     private final ClientPool pool;
@@ -66,9 +68,10 @@ final class Calls {
     private final RepeatRounds repeatRounds;
     private final HeldPosts held = new HeldPosts();
     private final SequencedMap<Integer, Window> windows = new LinkedHashMap<>();
-    private final Map<Long, Attempt> pending = new LinkedHashMap<>();
+    private final PendingCalls pending = new PendingCalls();
+    private final Lag lag = new Lag();
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(
-            (a, b) -> a.at() != b.at() ? Long.signum(a.at() - b.at()) : Long.compare(a.call().id, b.call().id));
+            (a, b) -> a.at() != b.at() ? Long.signum(a.at() - b.at()) : Long.compare(a.id(), b.id()));
     private Consumer<ClusterMap> onMap = _ -> {};
     private long era;
     private long ids;
@@ -88,7 +91,7 @@ final class Calls {
         this.lines = new Lines(env, seeds);
         this.hints = new Hints(HINT_NANOS, env.nanos());
         this.backstop = new RepeatPolicy(env.nanos());
-        this.repeatRounds = new RepeatRounds(env, pending::size);
+        this.repeatRounds = new RepeatRounds(env, pending::size, lag);
         this.refreshedAt = env.nanos() - REFRESH_NANOS;
     }
 
@@ -124,7 +127,7 @@ final class Calls {
             fail(call, Problem.TIMEOUT, "other orders came first for " + call.timeoutNanos / 1_000_000 + " ms");
             return call.answer;
         }
-        pending.put(call.id, call);
+        pending.add(call);
         boolean offersFirst = call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post _)
                 && held.isFull(agent);
         call.enter(new Attempt.BackingOff(offersFirst));
@@ -143,7 +146,7 @@ final class Calls {
     }
 
     void cancel(Attempt call) {
-        pending.remove(call.id);
+        pending.remove(call);
         held.forget(call);
         call.enter(new Attempt.BackingOff(false));
     }
@@ -163,7 +166,9 @@ final class Calls {
         return start(to(new Attempt.AnySteward(), new ServerRequest.GetMapUpdate(mapStamp())))
                 .thenApply(answer -> {
                     if (answer instanceof ServerAnswer.MapNews news && news.update() != null) {
-                        repeatNow(call -> call.line() == null);
+                        repeatNow(pending.all().stream()
+                                .filter(call -> call.line() == null)
+                                .toList());
                     }
                     return knownTopology();
                 });
@@ -206,7 +211,7 @@ final class Calls {
 
     /** They wait for a map that this caller may not have, and would otherwise report that no server answers. */
     private void refuseUnsent(HopmailException refusal) {
-        List.copyOf(pending.values()).stream()
+        List.copyOf(pending.all()).stream()
                 .filter(call -> call.seeksLeader() && !call.sent())
                 .forEach(call -> fail(call, refusal.problem(), String.valueOf(refusal.getMessage())));
     }
@@ -250,7 +255,7 @@ final class Calls {
             retryAt(call, now + backstop.patienceNanos(call));
             return false;
         }
-        call.group = line.group;
+        pending.goesTo(call, line.group);
         boolean copy = !(probes && call.op() instanceof AgentRequest.Post);
         // A creation is asked after with its whole message, so that needs room too.
         boolean fits = !copy || mayCopy(line, call);
@@ -341,11 +346,16 @@ final class Calls {
     private void retryAt(Attempt call, long wanted) {
         long at = wanted - call.startedAt < call.timeoutNanos ? wanted : call.startedAt + call.timeoutNanos;
         call.retryAt = at;
-        retries.add(new Retry(at, call));
+        retries.add(new Retry(at, call.id, call));
         if (!ticking) {
-            ticking = true;
-            env.schedule(TICK_NANOS, this::tick);
+            scheduleTick(env.nanos());
         }
+    }
+
+    private void scheduleTick(long now) {
+        ticking = true;
+        lag.tickScheduled(now);
+        env.schedule(TICK_NANOS, this::tick);
     }
 
     /** Takes a call off its line, to be asked after. */
@@ -354,10 +364,9 @@ final class Calls {
         retryAt(call, until);
     }
 
-    private void repeatNow(Predicate<Attempt> which) {
-        for (Attempt call : pending.values().stream()
+    private void repeatNow(List<Attempt> calls) {
+        for (Attempt call : calls.stream()
                 .filter(call -> !(call.phase() instanceof Attempt.Queued))
-                .filter(which)
                 .toList()) {
             call.enter(new Attempt.BackingOff(call.probes() || call.line() != null));
             transmit(call, env.nanos());
@@ -367,6 +376,7 @@ final class Calls {
     private void tick() {
         long now = env.nanos();
         hints.tick(now);
+        lines.excuse(lag.ticked(now), now);
         for (Retry next = retries.peek();
                 next != null && (now - next.at() >= 0 || stale(next));
                 next = retries.peek()) {
@@ -380,15 +390,15 @@ final class Calls {
             lines.deadWithBacklog(now).forEach(this::drop);
         }
         sendAllQueued(now);
-        lines.closeSurplus(() -> pending.values().stream().flatMap(call -> Stream.ofNullable(call.line())));
+        lines.closeSurplus(() -> pending.all().stream().flatMap(call -> Stream.ofNullable(call.line())));
         ticking = !retries.isEmpty();
         if (ticking) {
-            env.schedule(TICK_NANOS, this::tick);
+            scheduleTick(now);
         }
     }
 
     private boolean stale(Retry retry) {
-        return retry.call().retryAt != retry.at() || !pending.containsKey(retry.call().id);
+        return retry.call().retryAt != retry.at() || pending.get(retry.call().id) == null;
     }
 
     private static boolean rationed(Attempt call) {
@@ -437,7 +447,9 @@ final class Calls {
             call.enter(new Attempt.BackingOff(false));
             retryAt(call, now + env.random().nextLong(backstop.patienceNanos(call)));
         } else {
-            retryAt(call, now + backstop.patienceNanos(call));
+            // Calls that were lost together would otherwise all come up at one tick, and find one tick's ration.
+            long ticks = call.id % Math.max(1, pending.size() / CALLS_A_TICK);
+            retryAt(call, now + backstop.patienceNanos(call) + ticks * TICK_NANOS);
         }
     }
 
@@ -453,9 +465,10 @@ final class Calls {
             // rationed.
             repeatRounds.ask(
                     link.peerGroup(),
-                    () -> repeatNow(call -> call.group == link.peerGroup()
-                            && call.target instanceof Attempt.Near
-                            && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking))));
+                    () -> repeatNow(pending.at(
+                            link.peerGroup(),
+                            call -> call.target instanceof Attempt.Near
+                                    && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking)))));
             return;
         }
         long id = frame instanceof CallFrame.Return answer
@@ -474,10 +487,11 @@ final class Calls {
             boolean newLeader = call.seeksLeader() && lines.serves(line);
             answered(call, answer, toOffer, now);
             if (newLeader) {
-                repeatNow(other -> other.group == line.group
-                        && !line.equals(other.line())
-                        && !other.equals(call)
-                        && !(other.target instanceof Attempt.OneMember));
+                repeatNow(pending.at(
+                        line.group,
+                        other -> !line.equals(other.line())
+                                && !other.equals(call)
+                                && !(other.target instanceof Attempt.OneMember)));
             }
         } else if (frame instanceof CallFrame.NotLeader other && line.equals(call.line())) {
             lines.redirect(line, other.leader());
@@ -523,7 +537,12 @@ final class Calls {
                 refused(call, new ServerAnswer.Refused(Problem.OVERLOADED, detail), toOffer, now);
             }
             case ServerAnswer.Refused refusal -> refused(call, refusal, toOffer, now);
-            case Answer result -> succeed(call, result, now);
+            case Answer result -> {
+                if (answer.id() < 0) {
+                    backstop.foundLost();
+                }
+                succeed(call, result, now);
+            }
         }
     }
 
@@ -638,10 +657,8 @@ final class Calls {
     void closed(Link link) {
         Lines.Line line = lines.closed(link);
         if (line != null) {
-            for (Attempt call : pending.values()) {
-                if (line.equals(call.line())) {
-                    pause(call, env.nanos() + PAUSE_NANOS * Math.min(++call.misses, 5));
-                }
+            for (Attempt call : pending.at(line.group, call -> line.equals(call.line()))) {
+                pause(call, env.nanos() + PAUSE_NANOS * Math.min(++call.misses, 5));
             }
         }
     }
@@ -652,7 +669,7 @@ final class Calls {
         lines.forgetCluster();
         hints = new Hints(HINT_NANOS, env.nanos());
         refreshedAt = env.nanos() - REFRESH_NANOS;
-        List<Attempt> unanswered = List.copyOf(pending.values());
+        List<Attempt> unanswered = List.copyOf(pending.all());
         unanswered.forEach(this::cancel);
         for (Attempt call : unanswered) {
             if (call.target instanceof Attempt.AnySteward && call.request instanceof ServerRequest.GetMapUpdate) {
@@ -690,7 +707,7 @@ final class Calls {
         // Their next calls fail at once.
         List.copyOf(sleepers).forEach(Runnable::run);
         lines.closeAll();
-        List.copyOf(pending.values())
+        List.copyOf(pending.all())
                 .forEach(call -> fail(call, Problem.TIMEOUT, "the client was closed before the answer came"));
     }
 

@@ -189,6 +189,13 @@ final class Lines {
                 .toList();
     }
 
+    /** The client has not been listening for that long, which counts against no line. */
+    void excuse(long nanos, long now) {
+        if (nanos > 0) {
+            byKey.values().forEach(line -> line.awaitingSince += Math.clamp(now - line.awaitingSince, 0, nanos));
+        }
+    }
+
     /** {@code partly} says that it was only of a large frame on its way. */
     void heard(Link link, long now, boolean partly) {
         Line line = byLink.get(link);
@@ -230,7 +237,7 @@ final class Lines {
 
     /** A call has gone unanswered. If nothing at all has come back since, the member may be gone. True gives it up. */
     boolean unanswered(Line line, long sentAt, long now) {
-        if (line.heardAt - sentAt < 0) {
+        if (line.heardAt - sentAt < 0 && now - line.awaitingSince >= RepeatPolicy.MIN_PATIENCE_NANOS) {
             if (line.group == Link.SUPERVISOR) {
                 tryAnother(line);
             } else if (line.server.equals(scouted.getOrDefault(line.group, leaders.get(line.group)))) {

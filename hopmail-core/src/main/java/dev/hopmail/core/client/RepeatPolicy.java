@@ -57,6 +57,11 @@ final class RepeatPolicy {
         return true;
     }
 
+    /** The question was answered before the call itself, which was lost, as others may be. So it pays for two more. */
+    void foundLost() {
+        spentUntil -= 2 * ASK_NANOS;
+    }
+
     /** The question found a lost call or a patient one, and no queue. */
     void refund() {
         spentUntil -= ASK_NANOS;

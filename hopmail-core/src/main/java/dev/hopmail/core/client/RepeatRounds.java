@@ -14,15 +14,19 @@ final class RepeatRounds {
     /** So a client repeats at most 40,000 calls a second, and one with under 8,000 is never put off. */
     private static final long NANOS_FOR_EACH_CALL = 25_000;
 
+    private static final long RECHECK_NANOS = 20_000_000;
+
     private final Env env;
     private final IntSupplier calls;
+    private final Lag lag;
     private final Map<Integer, Long> allowedAt = new HashMap<>();
     private final Map<Integer, Runnable> putOff = new HashMap<>();
 
     /** {@code calls} gives how many the client has unanswered. */
-    RepeatRounds(Env env, IntSupplier calls) {
+    RepeatRounds(Env env, IntSupplier calls, Lag lag) {
         this.env = env;
         this.calls = calls;
+        this.lag = lag;
     }
 
     /** Runs the round now, or later in place of any that was put off before. */
@@ -39,6 +43,11 @@ final class RepeatRounds {
     }
 
     private void run(int home) {
+        if (lag.behind(env.nanos())) {
+            // Most of the calls may have answers that it has yet to read.
+            env.schedule(RECHECK_NANOS, () -> run(home));
+            return;
+        }
         allowedAt.put(home, env.nanos() + calls.getAsInt() * NANOS_FOR_EACH_CALL);
         Objects.requireNonNull(putOff.remove(home)).run();
     }
