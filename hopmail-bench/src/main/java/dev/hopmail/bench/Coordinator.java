@@ -194,6 +194,7 @@ final class Coordinator {
         Locator locator = new Locator(participant, wholeRun);
         jobs.repeat("reading the trace", Duration.ofMillis(100), census::refresh);
         createAgents();
+        stage.outsiders().connectProbers();
         endPhase("create");
 
         Period counted = applyLoad(stage, locator);

@@ -127,13 +127,16 @@ public final class Director {
 
     private BitSet drawProbes(Set<Integer> depots, int[] hosts, KeyedRandom dice) {
         BitSet drawn = new BitSet();
-        int[] depotOf =
-                IntStream.range(0, stage.workload().hosts()).map(stage::depotOf).toArray();
+        int[] depotOf = depotsOfHosts();
         for (int depot : depots) {
             draw(agents(agent -> depotOf[hosts[agent]] == depot), PROBES_PER_DEPOT, dice)
                     .forEach(drawn::set);
         }
         return drawn;
+    }
+
+    private int[] depotsOfHosts() {
+        return IntStream.range(0, stage.workload().hosts()).map(stage::depotOf).toArray();
     }
 
     private static List<Integer> draw(BitSet agents, int most, KeyedRandom dice) {
@@ -158,9 +161,10 @@ public final class Director {
     /** The agents whose depot or home is one of those groups. */
     private BitSet dependants(Set<Integer> groups, int[] hosts) {
         Topology topology = stage.groups().topology();
+        int[] depotOf = depotsOfHosts();
         return groups.isEmpty()
                 ? new BitSet()
-                : agents(agent -> groups.contains(stage.depotOf(hosts[agent]))
+                : agents(agent -> groups.contains(depotOf[hosts[agent]])
                         || groups.contains(topology.homeOf(stage.script().name(agent))));
     }
 

@@ -10,6 +10,7 @@ import dev.hopmail.bench.crew.Participant;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.workload.Traffic;
 import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.client.Client;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Sends the external streams and the probes, and adds what it sends to the record. */
 public final class Outsiders {
     private static final int AGENTS_PER_PROBER = 200_000;
+    /** Enough to meet every group of a large cluster. */
+    private static final int CONNECTING_LOOKUPS = 2_000;
 
     /** One outside sender. It numbers its messages in the order in which they reach the client. */
     private final class Voice {
@@ -74,6 +77,24 @@ public final class Outsiders {
         // One client's window would take longer over a region's probes than the cluster takes to recover.
         int agents = script.workload().agents();
         probers = agents < AGENTS_PER_PROBER ? clients : participant.outsiders(1 + agents / AGENTS_PER_PROBER, timeout);
+    }
+
+    /**
+     * Has the clients that send only probes fetch the map and open their links, as those of a control room would have.
+     * Otherwise the first event's recovery would include their start.
+     */
+    public void connectProbers() {
+        if (probers.equals(clients)) {
+            return;
+        }
+        int agents = script.workload().agents();
+        for (Client prober : probers.all()) {
+            for (int agent = 0; agent < agents; agent += agents / CONNECTING_LOOKUPS) {
+                String name = script.name(agent);
+                // The first lookup goes to its home, and the second to its depot.
+                var _ = prober.locate(name).thenCompose(_ -> prober.locate(name));
+            }
+        }
     }
 
     /** Sends an external stream, each message when it falls due, and returns at its end. */
