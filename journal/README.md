@@ -178,6 +178,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A leader that nobody new can reach](unreachable-leader.md) |
 | | [Commands and values that declare what was guessed](declared-commands.md) |
 | | [Two wrong answers that the record check found](exact-gaps-and-deadlines.md) |
+| | [Ask, and go on at a named step](steps.md) |
 | | [Holds](holds.md) |
 | | [Loopholes in holds](loopholes-in-holds.md) |
 | | [Rights](rights.md) |

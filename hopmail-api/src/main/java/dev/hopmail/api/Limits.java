@@ -20,7 +20,13 @@ public final class Limits {
     /** The value of one {@link Turn#emit}. */
     public static final int EMIT_BYTES = 64 << 10;
 
+    /** Each open {@link Turn#ask} of an agent takes one. */
     public static final int TIMERS = 10_000;
+
+    /** The name of a {@link Step}. */
+    @NeedsLevel(8)
+    public static final int STEP_CHARS = 50;
+
     /** Unfinished effects. */
     public static final int EFFECTS = 10_000;
     /** Outside senders with an open lane to one agent. */

@@ -81,11 +81,48 @@ public interface Turn {
     void send(String agent, Object message);
 
     /**
-     * Answers the message that this turn handles. An outside client gets the last answer that a turn gives.
+     * Answers the message that this turn handles. An outside client gets the last answer that a turn gives, and an agent
+     * that used {@link #ask} gets the first.
      *
      * @throws IllegalStateException if the turn handles no message
      */
     void reply(Object message);
+
+    /**
+     * Sends a message as {@link #send} does, and waits for the {@link #reply}. Exactly one of the reply, a rejection, the
+     * message's return and the end of the time limit runs the step that {@link Wait#then} names. Any later one is dropped.
+     * The agent handles other work meanwhile.
+     */
+    @NeedsLevel(8)
+    Wait ask(String agent, Object message, Duration limit);
+
+    /** As {@link #read(DeviceRead)}, but a step gets the answer, and not {@link Agent#onReading}. */
+    @NeedsLevel(8)
+    Wait ask(DeviceRead read);
+
+    /**
+     * As {@link #effect}, but a step gets the outcome. Its time limit is the command's deadline. If the outcome is unknown,
+     * {@link Agent#onOutcome} later hears how an operator resolved it.
+     */
+    @NeedsLevel(8)
+    Wait command(Effect command);
+
+    /** Joins waits of this turn. Once every one has ended, one step gets their answers, in the order of this list. */
+    @NeedsLevel(8)
+    Wait all(List<Wait> waits);
+
+    @NeedsLevel(8)
+    default Wait all(Wait... waits) {
+        return all(List.of(waits));
+    }
+
+    /** What a later turn needs to {@link #answer} this turn's message. Empty unless an agent sent that with {@link #ask}. */
+    @NeedsLevel(8)
+    Optional<Question> question();
+
+    /** Answers a question from an earlier turn, or one that another agent has passed on. Only its first answer counts. */
+    @NeedsLevel(8)
+    void answer(Question question, Object message);
 
     /**
      * Consumes this turn's message as a bad one. The rest of the turn commits as usual. The message and the reason go
@@ -181,7 +218,7 @@ public interface Turn {
     void because(String reason);
 
     /**
-     * Closes the mailbox for good and cancels all timers. Mail that was already saved is still handled, and the agent
+     * Closes the mailbox for good, and cancels all timers and every wait for an agent's answer. Mail that was already saved is still handled, and the agent
      * ends when its mail, sends and effects have drained.
      */
     void retire();

@@ -15,6 +15,11 @@ import java.util.TreeMap;
  * @param region that of the host which the agent is on
  */
 public record AgentFilter(String prefix, String type, String host, String region, Map<String, String> tags) {
+    /** With a step's name after it, the tag that an agent has while it waits for that step. */
+    public static final String STEP_TAG = "hopmail.step.";
+
+    public static final String STEP_TAG_VALUE = "waiting";
+
     public AgentFilter {
         checkUnlessEmpty("a prefix's", prefix);
         checkUnlessEmpty("a type's", type);
@@ -66,6 +71,11 @@ public record AgentFilter(String prefix, String type, String host, String region
                     .formatted(name, earlier, value));
         }
         return new AgentFilter(prefix, type, host, region, more);
+    }
+
+    /** Only agents that wait for an answer which that step is to get. */
+    public AgentFilter waitingFor(String step) {
+        return withTag(STEP_TAG + step, STEP_TAG_VALUE);
     }
 
     /** As {@link #withTag}, for tags that are written like {@code feeder=12}. */

@@ -4,6 +4,7 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.state.Health;
+import dev.hopmail.core.step.WatchedAgent;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
@@ -22,16 +23,26 @@ final class Mishaps {
 
     Agent watching(Agent agent) {
         return (Agent) Proxy.newProxyInstance(
-                Agent.class.getClassLoader(), new Class<?>[] {Agent.class}, (_, method, arguments) -> {
+                WatchedAgent.class.getClassLoader(), new Class<?>[] {WatchedAgent.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("inside")) {
+                        return agent;
+                    } else if (method.getName().equals("failed")) {
+                        note((Turn) arguments[0], (Throwable) arguments[1]);
+                        return null;
+                    }
                     try {
                         return method.invoke(agent, arguments);
                     } catch (InvocationTargetException e) {
                         Throwable cause = Objects.requireNonNull(e.getCause());
-                        latest.put(((Turn) arguments[0]).self(), cause);
-                        onThrow.run();
+                        note((Turn) arguments[0], cause);
                         throw cause;
                     }
                 });
+    }
+
+    private void note(Turn turn, Throwable thrown) {
+        latest.put(turn.self(), thrown);
+        onThrow.run();
     }
 
     /** Fails the test, unless it was an operator who paused the agent. */

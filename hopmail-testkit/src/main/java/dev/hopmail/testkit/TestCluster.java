@@ -34,6 +34,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCanaries;
@@ -221,6 +222,15 @@ public final class TestCluster {
     /** A copy of one map of an agent's committed state. */
     public <K, V> SortedMap<K, V> get(String agent, StateMap<K, V> map) {
         return read(agent).get(map);
+    }
+
+    /** The steps for which an agent waits, in alphabetical order. */
+    public List<String> awaitedSteps(String agent) {
+        return read(agent).values().keySet().stream()
+                .filter(WaitNames::isTag)
+                .map(WaitNames::stepOf)
+                .sorted()
+                .toList();
     }
 
     /** The values that agents have emitted under that topic, each agent's in order. */

@@ -6,10 +6,12 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Question;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.api.Wait;
 import dev.hopmail.bench.agent.BenchAgent;
 import dev.hopmail.bench.agent.Cue;
 import dev.hopmail.bench.agent.LoadSchedule;
@@ -268,6 +270,36 @@ final class ToyPlatform implements Surroundings {
 
         @Override
         public void because(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Wait ask(String agent, Object message, Duration limit) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Wait ask(DeviceRead read) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Wait command(Effect command) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Wait all(List<Wait> waits) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Optional<Question> question() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void answer(Question question, Object message) {
             throw new UnsupportedOperationException();
         }
 

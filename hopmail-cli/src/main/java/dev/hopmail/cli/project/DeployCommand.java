@@ -42,6 +42,9 @@ public final class DeployCommand extends ClientCommand {
     @Option(names = "--drop-types", description = "Allow a jar that lacks types of the active version.")
     private boolean dropTypes;
 
+    @Option(names = "--drop-steps", description = "Allow a version that lacks steps for which agents wait.")
+    private boolean dropSteps;
+
     @ArgGroup(exclusive = false)
     private @Nullable CanaryOptions canary;
 
@@ -61,6 +64,10 @@ public final class DeployCommand extends ClientCommand {
         if (dropTypes && jar == null) {
             throw new IllegalArgumentException("--drop-types goes with a jar");
         }
+        if (dropSteps && (list || promote || withdraw || canary != null)) {
+            throw new IllegalArgumentException(
+                    "--drop-steps goes with a jar that is no canary, --rollback or --activate");
+        }
         if (canary != null && (jar == null || dropTypes)) {
             throw new IllegalArgumentException("--canary needs a jar, with the same types as the active version");
         }
@@ -79,6 +86,7 @@ public final class DeployCommand extends ClientCommand {
             return;
         }
         Bundles bundles = new Bundles(client)
+                .dropSteps(dropSteps)
                 .onStaged(staged -> output.progress("Hosts are fetching version " + staged
                         + ". It becomes active by itself, within two minutes..."));
         if (list) {

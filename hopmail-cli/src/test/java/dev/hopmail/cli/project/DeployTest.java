@@ -56,9 +56,24 @@ class DeployTest {
                     .containsPattern("2 +active");
 
             aCanaryHoldsOffRollbacksUntilItIsWithdrawn(cli);
+            aVersionThatLacksAnAwaitedStepIsRefused(cli, client, sender);
         } finally {
             loading.set(false);
         }
+    }
+
+    private static void aVersionThatLacksAnAwaitedStepIsRefused(Cli cli, ClientNode client, Sender sender)
+            throws Exception {
+        assertThat(cli.fails("deploy", cli.jar(AskingRelease.class), "--canary", "10", "--no-wait"))
+                .contains("the same steps", "Meter.answered(Turn, Answer)");
+        cli.ok("deploy", cli.jar(AskingRelease.class));
+        String host = client.locate("meter-0").join().host();
+        awaitBundle(client, sender, host, AskingRelease.NUMBER);
+        sender.ask("meter-0", "nobody").join();
+
+        assertThat(cli.fails("deploy", "--rollback")).contains("lacks the step Meter.answered", "meter-0");
+        assertThat(cli.fails("deploy", cli.jar(Release2.class))).contains("lacks the step", "--drop-steps");
+        assertThat(cli.ok("deploy", "--rollback", "--drop-steps")).contains("Version 1 is active");
     }
 
     private void aCanaryHoldsOffRollbacksUntilItIsWithdrawn(Cli cli) throws Exception {

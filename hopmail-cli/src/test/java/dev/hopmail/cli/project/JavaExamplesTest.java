@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,8 @@ class JavaExamplesTest {
     @CsvSource({
         "developing/agents.md, developing/test-kit.md",
         "recipes/request-and-reply.md, recipes/request-and-reply.md",
+        "recipes/procedures.md, recipes/procedures.md",
+        "developing/steps.md, developing/steps.md",
         "recipes/timers.md, recipes/timers.md",
         "recipes/switch-a-device.md, recipes/switch-a-device.md"
     })
@@ -49,6 +52,16 @@ class JavaExamplesTest {
                 new URL[] {folder.toUri().toURL()}, getClass().getClassLoader())) {
             loader.loadClass("Example").getMethod("run").invoke(null);
         }
+    }
+
+    @Test
+    void theSwitchingProcedureFitsInFortyLines() throws Exception {
+        String agents = javaOf("recipes/procedures.md").getFirst();
+
+        assertThat(agents.substring(0, agents.indexOf("\n}\n") + 2).lines())
+                .anyMatch(line -> line.contains("class Incident"))
+                .hasSizeLessThanOrEqualTo(40)
+                .allMatch(line -> line.length() <= 120);
     }
 
     private static List<String> javaOf(String page) throws Exception {

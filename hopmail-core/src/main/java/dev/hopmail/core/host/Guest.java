@@ -43,6 +43,10 @@ final class Guest {
     /** When its next timer falls due, or {@code Long.MAX_VALUE}. */
     long dueMicros;
 
+    /** Null until a turn of this copy opens or ends a wait. */
+    @Nullable
+    WaitCounts waits;
+
     @Nullable
     Agent instance;
 

@@ -9,22 +9,27 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Question;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.api.Wait;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.step.MarkedMail;
+import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.Delta;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.TurnLimits;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -61,6 +66,9 @@ final class LiveTurn implements Turn {
     private @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
+    // That of the letter, if it has one.
+    private @Nullable MarkedMail mark;
+    private @Nullable TurnWaits waits;
     private @Nullable String hop;
     private @Nullable String hopCause;
     private @Nullable TurnCause cause;
@@ -98,21 +106,19 @@ final class LiveTurn implements Turn {
     void run(Agent agent) {
         try {
             if (step.entry instanceof Entry.Letter mail) {
-                letter = mail;
-                undo = undo == null && guest.hearsFailures ? new Undo(memory) : undo;
-                agent.onMessage(this, message(mail));
+                handle(agent, mail);
             } else if (step.entry instanceof Entry.Notice notice) {
                 handle(agent, notice);
+            } else if (step.timer != null && WaitNames.isWait(step.timer.name())) {
+                endingWait().timeOut(step.timer);
             } else if (step.timer != null) {
                 Action.SetTimer timer = step.timer;
-                changeTimer(timer.name());
-                memory.cancel(timer.name());
+                consume(timer);
                 agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), Copies.of(timer.payload())));
             } else {
                 agent.onArrival(this, Objects.requireNonNull(guest.arrival));
-                checkNotAbandoned();
-                guest.arrival = null;
             }
+            finishWaits();
         } finally {
             thread = null;
         }
@@ -120,9 +126,57 @@ final class LiveTurn implements Turn {
         finish();
     }
 
+    private void handle(Agent agent, Entry.Letter mail) {
+        MarkedMail marked = markOf(mail);
+        if (marked != null && marked.endsWait()) {
+            WaitEndings.replied(this, marked);
+        } else {
+            letter = mail;
+            mark = marked;
+            undo = undo == null && guest.hearsFailures ? new Undo(memory) : undo;
+            agent.onMessage(this, message(mail));
+        }
+    }
+
+    /** Only a host can put one there. */
+    private static @Nullable MarkedMail markOf(Entry.Letter mail) {
+        return mail.fromOutside() ? null : MarkedMail.of(mail.payload());
+    }
+
+    private Payload payloadOf(Entry.Letter mail) {
+        return mark == null ? mail.payload() : mark.payload();
+    }
+
+    /** The turn's input needs no action to cancel it. */
+    void consume(Action.SetTimer timer) {
+        changeTimer(timer.name());
+        memory.cancel(timer.name());
+    }
+
+    /** A wait is removed before its step runs, so a step that had to fetch a list of hosts would otherwise cost a reload. */
+    TurnWaits endingWait() {
+        undo = undo == null ? new Undo(memory) : undo;
+        return waits();
+    }
+
+    private TurnWaits waits() {
+        checkLive();
+        if (waits == null) {
+            waits = new TurnWaits(this, guest, Objects.requireNonNull(guest.instance), nonce());
+        }
+        return waits;
+    }
+
+    private void finishWaits() {
+        if (waits != null) {
+            checkNotAbandoned();
+            waits.finish();
+        }
+    }
+
     private Message message(Entry.Letter mail) {
         Duration age = Duration.ofNanos(Math.clamp(micros - mail.sentMicros(), 0, Long.MAX_VALUE / 1000) * 1000);
-        return new Message(mail.sender(), Copies.of(mail.payload()), age, Causes.traceparent(mail.cause()));
+        return new Message(mail.sender(), Copies.of(payloadOf(mail)), age, Causes.traceparent(mail.cause()));
     }
 
     /** Whether it failed in {@code onMessage} by itself, and its agent wants to hear of that. */
@@ -137,9 +191,11 @@ final class LiveTurn implements Turn {
     boolean recover(Agent agent, Exception error) {
         Entry.Letter mail = (Entry.Letter) Objects.requireNonNull(step.entry);
         letter = mail;
+        mark = markOf(mail);
         undo = new Undo(memory);
         try {
             agent.onFailure(this, message(mail), error);
+            finishWaits();
         } finally {
             thread = null;
         }
@@ -151,6 +207,13 @@ final class LiveTurn implements Turn {
     }
 
     private void finish() {
+        if (step.entry == null && step.timer == null) {
+            guest.arrival = null;
+        } else if (step.entry instanceof Entry.ReadEnded
+                || (step.entry instanceof Entry.EffectEnded ended
+                        && ended.outcome().status() != Outcome.Status.UNKNOWN)) {
+            guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
+        }
         if (gaveDuration) {
             actions.add(new Action.Ran(effects, (context.env().nanos() - beganNanos) / 1_000));
         }
@@ -158,6 +221,7 @@ final class LiveTurn implements Turn {
             actions.add(new Action.Retire());
             guest.retiring = true;
             memory.cancelAll();
+            guest.waits = null;
         }
         if (hop != null) {
             actions.add(new Action.Hop(hop, hopCause));
@@ -184,19 +248,9 @@ final class LiveTurn implements Turn {
     private void handle(Agent agent, Entry.Notice entry) {
         switch (entry) {
             case Entry.HopFailed notice -> agent.onHopFailed(this, notice.failure());
-            case Entry.Returned notice -> agent.onUndeliverable(this, Copies.of(notice.undeliverable()));
-            case Entry.ReadEnded notice -> {
-                agent.onReading(this, Copies.of(notice.reading()));
-                checkNotAbandoned();
-                guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
-            }
-            case Entry.EffectEnded notice -> {
-                agent.onOutcome(this, notice.outcome());
-                checkNotAbandoned();
-                if (notice.outcome().status() != Outcome.Status.UNKNOWN && guest.unfinishedEffects > 0) {
-                    guest.unfinishedEffects--;
-                }
-            }
+            case Entry.Returned notice -> WaitEndings.returned(this, agent, Copies.of(notice.undeliverable()));
+            case Entry.ReadEnded notice -> WaitEndings.read(this, agent, Copies.of(notice.reading()));
+            case Entry.EffectEnded notice -> WaitEndings.ended(this, agent, notice.outcome());
         }
     }
 
@@ -236,12 +290,15 @@ final class LiveTurn implements Turn {
             return false;
         }
         undo.rollBack();
+        if (waits != null) {
+            guest.waits = null;
+        }
         guest.findNextTimer();
         return true;
     }
 
     @SuppressWarnings("ReferenceEquality") // The very same thread.
-    private void checkLive() {
+    void checkLive() {
         if (thread != Thread.currentThread()) {
             throw new IllegalStateException(
                     thread == null
@@ -332,11 +389,20 @@ final class LiveTurn implements Turn {
 
     @Override
     public <T> void set(StateKey<T> key, T value) {
-        String name = key.name();
-        // Raw bytes need no copy here, since the draft and the memory each take their own.
-        byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw
-                ? (RawValues.needsMark(raw) ? RawValues.marked(raw) : raw)
-                : key.encode(value);
+        String name = WaitNames.checkFree(key.name());
+        if (key.type() == byte[].class && value instanceof byte[] raw) {
+            writeRaw(name, raw);
+        } else {
+            write(name, key.encode(value));
+        }
+    }
+
+    /** Raw bytes need no copy here, since the draft and the memory each take their own. */
+    void writeRaw(String name, byte[] raw) {
+        write(name, RawValues.needsMark(raw) ? RawValues.marked(raw) : raw);
+    }
+
+    void write(String name, byte[] encoded) {
         TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
         admit(TurnLimits.measureWrite(name, encoded));
         byte[] delta = Delta.between(memory.value(name), encoded);
@@ -351,10 +417,14 @@ final class LiveTurn implements Turn {
 
     @Override
     public void remove(StateKey<?> key) {
-        if (memory.value(key.name()) != null) {
-            Action removal = new Action.Remove(key.name());
+        erase(WaitNames.checkFree(key.name()));
+    }
+
+    void erase(String name) {
+        if (memory.value(name) != null) {
+            Action removal = new Action.Remove(name);
             record(removal);
-            changeValue(key.name(), Undo.REMOVED);
+            changeValue(name, Undo.REMOVED);
             memory.apply(removal);
         }
     }
@@ -372,7 +442,9 @@ final class LiveTurn implements Turn {
 
     @Override
     public Set<String> keys() {
-        return Collections.unmodifiableSet(memory.values().keySet());
+        Set<String> keys = memory.values().keySet();
+        keys.removeIf(WaitNames::isReserved);
+        return Collections.unmodifiableSet(keys);
     }
 
     @Override
@@ -408,17 +480,28 @@ final class LiveTurn implements Turn {
 
     @Override
     public void send(String agent, Object message) {
-        post(agent, message, null);
+        post(agent, plain(message), null);
     }
 
     @Override
     public void create(String name, String type, String host, Object firstMessage) {
-        post(name, firstMessage, new Spawn(type, host));
+        post(name, plain(firstMessage), new Spawn(type, host));
     }
 
-    private void post(String receiver, Object message, @Nullable Spawn spawn) {
-        // Raw bytes need no copy, since they are encoded before this returns.
-        Payload payload = message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
+    /** Raw bytes need no copy, since they are encoded before the call returns. */
+    private static Payload posted(Object message) {
+        return message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
+    }
+
+    private static Payload plain(Object message) {
+        return message instanceof Payload given ? MarkedMail.escaped(given) : posted(message);
+    }
+
+    private void post(MarkedMail.Role role, String receiver, String id, Object message) {
+        post(receiver, new MarkedMail(role, id, posted(message)).encode(), null);
+    }
+
+    private void post(String receiver, Payload payload, @Nullable Spawn spawn) {
         if (actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
             int count = sent.merge(receiver, 1, Integer::sum);
@@ -441,13 +524,57 @@ final class LiveTurn implements Turn {
     @Override
     public void reply(Object message) {
         if (letter == null) {
-            throw new IllegalStateException("only a turn that handles a message can reply");
+            throw new IllegalStateException(
+                    "only a turn that handles a message can reply; to answer later, keep turn.question()"
+                            + " and call turn.answer");
         }
         if (letter.fromOutside()) {
             record(new Action.Reply(Payload.forOutside(message)));
+        } else if (mark != null && mark.role() == MarkedMail.Role.QUESTION) {
+            post(MarkedMail.Role.ANSWER, letter.sender(), mark.id(), message);
         } else {
             send(letter.sender(), message);
         }
+    }
+
+    @Override
+    public Wait ask(String agent, Object message, Duration limit) {
+        if (!limit.isPositive()) {
+            throw new IllegalArgumentException("the time limit of a question must be above zero, not " + limit);
+        }
+        String id = waits().newId();
+        post(MarkedMail.Role.QUESTION, agent, id, message);
+        return waits().begin(id, agent, instant(deadlineMicros(null, limit)));
+    }
+
+    @Override
+    public Wait ask(DeviceRead read) {
+        return waits().begin(read(read), read.device(), null);
+    }
+
+    @Override
+    public Wait command(Effect command) {
+        return waits().begin(effect(command), command.device(), null);
+    }
+
+    @Override
+    public Wait all(List<Wait> members) {
+        return waits().all(members);
+    }
+
+    @Override
+    public Optional<Question> question() {
+        return letter != null && mark != null && mark.role() == MarkedMail.Role.QUESTION
+                ? Optional.of(new Question(letter.sender(), mark.id()))
+                : Optional.empty();
+    }
+
+    @Override
+    public void answer(Question question, Object message) {
+        if (!MarkedMail.isId(question.id())) {
+            throw new IllegalArgumentException("no question has the id " + question.id() + "; use turn.question()");
+        }
+        post(MarkedMail.Role.ANSWER, question.asker(), question.id(), message);
     }
 
     @Override
@@ -458,10 +585,11 @@ final class LiveTurn implements Turn {
 
         // An exception's message may be null.
         String text = Objects.requireNonNullElse(reason, "no reason was given");
+        String cut = text.substring(0, Math.min(text.length(), Limits.DETAIL_CHARS));
         byte[] whole = letter.payload().bytes();
         record(new Action.Reject(
-                text.substring(0, Math.min(text.length(), Limits.DETAIL_CHARS)),
-                new Payload(letter.payload().kind(), Arrays.copyOf(whole, Math.min(whole.length, Limits.EMIT_BYTES))),
+                cut,
+                new Payload(payloadOf(letter).kind(), Arrays.copyOf(whole, Math.min(whole.length, Limits.EMIT_BYTES))),
                 whole.length,
                 handCause()));
         rejected = true;
@@ -469,14 +597,20 @@ final class LiveTurn implements Turn {
         if (canary != 0) {
             record(new Action.BlameCanary(canary));
         }
+        question()
+                .ifPresent(asked -> post(
+                        MarkedMail.Role.REJECTION, asked.asker(), asked.id(), cut.getBytes(StandardCharsets.UTF_8)));
     }
 
     @Override
     public void setTimer(String name, Instant due, Object value) {
-        Limits.checkText("a timer's", name);
-        if (guest.retiring) {
-            return;
+        WaitNames.checkFree(Limits.checkText("a timer's", name));
+        if (!guest.retiring) {
+            putTimer(name, due, value);
         }
+    }
+
+    void putTimer(String name, Instant due, Object value) {
         Action.SetTimer old = memory.timer(name);
         TurnLimits.require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
         Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : kept(value);
@@ -495,6 +629,10 @@ final class LiveTurn implements Turn {
 
     @Override
     public void cancelTimer(String name) {
+        unsetTimer(WaitNames.checkFree(name));
+    }
+
+    void unsetTimer(String name) {
         if (memory.timer(name) != null) {
             record(new Action.CancelTimer(name));
             changeTimer(name);
@@ -595,8 +733,6 @@ final class LiveTurn implements Turn {
         }
         Duration limit = read ? effect.timeLimit() : timeLimit(effect, storesIds);
         String device = effect.device();
-        // The time too, for a host that outlives a restore of its depot's data.
-        long nonce = (context.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
         Action.Act act = new Action.Act(
                 effect.connector(),
                 device,
@@ -604,7 +740,7 @@ final class LiveTurn implements Turn {
                 deadlineMicros(effect.deadline(), limit),
                 !read && !elsewhere && !storesIds,
                 bound,
-                nonce,
+                nonce(),
                 read,
                 handCause(),
                 effect.host() == null && !bound.isEmpty(),
@@ -617,6 +753,11 @@ final class LiveTurn implements Turn {
             gaveDuration |= !read;
         }
         return act.id(guest.name, guest.effects + ++effects);
+    }
+
+    /** The time too, for a host that outlives a restore of its depot's data. */
+    private long nonce() {
+        return (context.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.step.MarkedMail;
+import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.Locale;
@@ -49,7 +51,9 @@ final class Step {
         Function<Payload, String> content =
                 payload -> withContent || payload.kind().isEmpty() ? CommandNote.summaryOf(payload) : payload.kind();
         return switch (entry) {
-            case Entry.Letter letter -> content.apply(letter.payload()) + " from " + letter.sender();
+            case Entry.Letter letter ->
+                content.apply(letter.fromOutside() ? letter.payload() : MarkedMail.unmarked(letter.payload()))
+                        + " from " + letter.sender();
             case Entry.HopFailed notice -> "a failed hop to " + notice.failure().host();
             case Entry.Returned notice ->
                 "mail returned from " + notice.undeliverable().receiver();
@@ -64,7 +68,7 @@ final class Step {
                         + " of " + reading.device();
             case null ->
                 timer != null
-                        ? "the timer " + timer.name()
+                        ? (WaitNames.isWait(timer.name()) ? "the time limit of a wait" : "the timer " + timer.name())
                         : "its arrival ("
                                 + word(Objects.requireNonNull(guest.arrival).cause()) + ")";
         };

@@ -232,6 +232,14 @@ public final class Memory implements MemorySizes {
                 .toList();
     }
 
+    /** In any order. */
+    public List<String> timerNames() {
+        return timers.values().stream()
+                .filter(slot -> slot.dueMicros != UNSET)
+                .map(slot -> slot.name)
+                .toList();
+    }
+
     private void set(Action.SetTimer timer) {
         setTimer(timer.name(), timer.dueMicros(), timer.payload(), timer.cause());
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class BundleRoutes {
     static final List<Route> ALL = List.of(
             Route.get("/v1/bundles", BundleRoutes::list),
-            upload("/v1/bundles", BundleRoutes::deploy, "name", "dropTypes"),
+            upload("/v1/bundles", BundleRoutes::deploy, "name", "dropTypes", "dropSteps"),
             upload(
                     "/v1/canaries",
                     BundleRoutes::startCanary,
@@ -42,7 +42,7 @@ final class BundleRoutes {
             Route.bareOrder(
                     "/v1/canaries/{id}/withdraw",
                     call -> call.answer(canaries(call).withdraw(canaryId(call)))),
-            Route.bareOrder("/v1/bundles/{version}/activate", BundleRoutes::activate));
+            Route.bareOrder("/v1/bundles/{version}/activate", BundleRoutes::activate, "dropSteps"));
 
     record Shelf(
             long active,
@@ -90,10 +90,14 @@ final class BundleRoutes {
 
     private static void deploy(Call call) {
         boolean dropTypes = call.queryFlag("dropTypes", false);
+        boolean dropSteps = call.queryFlag("dropSteps", false);
         withJar(
                 call,
-                (jar, name, operator) ->
-                        answer(call, new Bundles(call.client(), operator).deploy(jar, name, dropTypes)));
+                (jar, name, operator) -> answer(
+                        call,
+                        new Bundles(call.client(), operator)
+                                .dropSteps(dropSteps)
+                                .deploy(jar, name, dropTypes)));
     }
 
     private static void startCanary(Call call) {
@@ -145,7 +149,9 @@ final class BundleRoutes {
     private static void activate(Call call) {
         answer(
                 call,
-                new Bundles(call.client(), call.operator()).activate(call.pathNumber("version", 0, Integer.MAX_VALUE)));
+                new Bundles(call.client(), call.operator())
+                        .dropSteps(call.queryFlag("dropSteps", false))
+                        .activate(call.pathNumber("version", 0, Integer.MAX_VALUE)));
     }
 
     private static void answer(Call call, RosterAnswer.Bundles shelf) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -31,6 +32,7 @@ public final class Bundles {
     private final ClientNode client;
     private final Operator operator;
     private LongConsumer onStaged = _ -> {};
+    private boolean dropSteps;
 
     public Bundles(ClientNode client) {
         this(client, new Operator(client));
@@ -47,25 +49,47 @@ public final class Bundles {
         return this;
     }
 
+    /** Whether a version may lack steps for which agents wait. Each is then paused when its answer comes. */
+    public Bundles dropSteps(boolean allowed) {
+        dropSteps = allowed;
+        return this;
+    }
+
     /**
      * Stores a jar and makes it the active bundle, once hosts have fetched it. Deploying the same bytes again makes no new version.
      *
      * @param dropTypes allows it to lack types of the active bundle, whose agents then pause
      */
     public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
-        RosterRequest.Deploy uploaded = upload(jar, name, dropTypes, () -> {});
+        RosterRequest.Deploy uploaded = upload(jar, name, dropTypes, steps -> requireAwaitedSteps(name, steps));
         return change(uploaded, bundle -> bundle.sha256().equals(uploaded.sha256()));
     }
 
-    /** Gives the order that would deploy it. {@code check} may refuse it first. */
-    RosterRequest.Deploy upload(Path jar, String name, boolean dropTypes, Runnable check) throws IOException {
+    private void requireAwaitedSteps(String name, List<DeclaredStep> offered) {
+        if (!dropSteps) {
+            new StepCheck(client, operator).requireAwaited(list(), name, () -> offered);
+        }
+    }
+
+    private void requireAwaitedSteps(long version) {
+        RosterAnswer.Bundles stored = list();
+        boolean exists = version == 0 || stored.bundles().stream().anyMatch(bundle -> bundle.version() == version);
+        if (exists && version != stored.active()) {
+            StepCheck check = new StepCheck(client, operator);
+            check.requireAwaited(stored, "version " + version, () -> check.stepsOf(stored, version));
+        }
+    }
+
+    /** Gives the order that would deploy it. {@code check} is given its steps, and may refuse it first. */
+    RosterRequest.Deploy upload(Path jar, String name, boolean dropTypes, Consumer<List<DeclaredStep>> check)
+            throws IOException {
         List<String> types = Jars.typesIn(jar, name);
+        List<DeclaredStep> steps = DeclaredStep.allIn(jar, types);
         ApiUse newest = ApiUse.newestIn(jar);
         List<ReplacedCall> replaced = ReplacedCall.allIn(jar);
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
         operator.prepare(() -> {
-            check.run();
             if (!replaced.isEmpty()) {
                 int level = new Upgrades(operator).progress().level();
                 replaced.forEach(call -> call.refuseAt(level, name));
@@ -74,6 +98,7 @@ public final class Bundles {
                 // The roster decides. This only spares the upload.
                 list().requireActiveTypes(types, name);
             }
+            check.accept(steps);
             try (InputStream in = Files.newInputStream(jar)) {
                 for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
                     operator.ask(new RosterRequest.PutPiece(sha256, bytes, index, in.readNBytes(Bundle.PIECE_BYTES)));
@@ -97,6 +122,9 @@ public final class Bundles {
     }
 
     public RosterAnswer.Bundles activate(long version) {
+        if (!dropSteps) {
+            operator.prepare(() -> requireAwaitedSteps(version));
+        }
         return change(new RosterRequest.Activate(version), bundle -> bundle.version() == version);
     }
 

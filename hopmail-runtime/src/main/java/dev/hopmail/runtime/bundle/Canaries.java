@@ -20,6 +20,7 @@ public final class Canaries {
 
     private final Operator operator;
     private final Bundles bundles;
+    private final StepCheck stepCheck;
 
     public Canaries(ClientNode client) {
         this(client, new Operator(client));
@@ -28,6 +29,7 @@ public final class Canaries {
     public Canaries(ClientNode client, Operator operator) {
         this.operator = operator;
         this.bundles = new Bundles(client, operator);
+        this.stepCheck = new StepCheck(client, operator);
     }
 
     /** Stores a jar and begins its first step. The cluster does the rest by itself. A repeat while it runs changes nothing. */
@@ -41,10 +43,13 @@ public final class Canaries {
         if (unchecked.contains("")) {
             throw new IllegalArgumentException("--unchecked needs the name of a class or a package");
         }
-        long active = bundles.list().active();
+        RosterAnswer.Bundles before = bundles.list();
+        long active = before.active();
         // The roster has a stricter rule for a canary's types, which no flag lifts.
-        RosterRequest.Deploy uploaded =
-                bundles.upload(jar, name, true, () -> requireSameShapes(active, jar, name, unchecked));
+        RosterRequest.Deploy uploaded = bundles.upload(jar, name, true, steps -> {
+            requireSameShapes(active, jar, name, unchecked);
+            stepCheck.requireSame(before, name, steps);
+        });
         RosterAnswer.Bundles stored =
                 (RosterAnswer.Bundles) operator.ask(new RosterRequest.StartCanary(uploaded, checked, active));
         CanaryStatus canary = latestIn(stored);

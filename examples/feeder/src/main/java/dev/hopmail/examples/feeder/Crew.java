@@ -1,15 +1,16 @@
 package dev.hopmail.examples.feeder;
 
 import dev.hopmail.api.Agent;
+import dev.hopmail.api.Answer;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.DeviceRead;
-import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Message;
-import dev.hopmail.api.Outcome;
 import dev.hopmail.api.PointValue;
+import dev.hopmail.api.Question;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Step;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import java.time.Duration;
@@ -27,7 +28,7 @@ public final class Crew implements Agent {
     }
 
     /** A late close can be dangerous, so a switch is not operated after the {@code deadline}. */
-    public record Job(String dispatcher, Task task, String site, Instant deadline) {}
+    public record Job(Task task, String site, Instant deadline) {}
 
     public sealed interface Report {
         String site();
@@ -39,23 +40,25 @@ public final class Crew implements Agent {
 
     public record Failed(String site, String reason) implements Report {}
 
-    record Jobs(List<Job> waiting) {}
+    record Order(Job job, Question question) {}
+
+    record Jobs(List<Order> waiting) {}
 
     private static final StateKey<Jobs> JOBS = StateKey.of("jobs", Jobs.class);
-    // The id of the first job's read or effect. It keeps a recovery from beginning that job twice.
-    private static final StateKey<String> AWAITED = StateKey.of("awaited", String.class);
+    // The first job's read or command is under way. It keeps a recovery from beginning that job twice.
+    private static final StateKey<Boolean> BUSY = StateKey.of("busy", Boolean.class);
     private static final Duration RETRY = Duration.ofSeconds(2);
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        if (!message.is(Job.class)) {
-            turn.reject("a crew takes only jobs");
+        if (!message.is(Job.class) || turn.question().isEmpty()) {
+            turn.reject("a crew takes only jobs that a dispatcher asks of it");
             return;
         }
+        Order order = new Order(message.as(Job.class), turn.question().orElseThrow());
         turn.set(
                 JOBS,
-                new Jobs(Stream.concat(jobs(turn).stream(), Stream.of(message.as(Job.class)))
-                        .toList()));
+                new Jobs(Stream.concat(jobs(turn).stream(), Stream.of(order)).toList()));
         proceed(turn);
     }
 
@@ -76,27 +79,26 @@ public final class Crew implements Agent {
         proceed(turn);
     }
 
-    @Override
-    public void onReading(Turn turn, DeviceReading reading) {
-        if (reading.answered() && isFlawed(reading)) {
-            finish(turn, new Failed(jobs(turn).getFirst().site(), "its indicator cannot be trusted"));
-        } else if (reading.answered()) {
-            finish(turn, new Found(jobs(turn).getFirst().site(), sawFault(reading)));
-        } else {
+    @Step
+    void indicatorRead(Turn turn, Answer reading, String site) {
+        if (!reading.ok()) {
             tryAgain(turn);
+        } else if (!reading.is(PointValue.class)) {
+            // Modbus gives a bare value, and IEC 104 one with its quality.
+            finish(turn, new Found(site, reading.as(Boolean.class)));
+        } else if (reading.as(PointValue.class).flaws().isEmpty()) {
+            finish(turn, new Found(site, reading.as(PointValue.class).on()));
+        } else {
+            finish(turn, new Failed(site, "its indicator cannot be trusted"));
         }
     }
 
-    @Override
-    public void onOutcome(Turn turn, Outcome outcome) {
-        // An unknown outcome is followed by a second once an operator resolves it, which must not end some later job.
-        if (!outcome.id().equals(turn.get(AWAITED, ""))) {
-            return;
-        }
-        String site = outcome.device();
-        if (outcome.status() == Outcome.Status.CONFIRMED) {
+    @Step
+    void operated(Turn turn, Answer outcome) {
+        String site = outcome.from();
+        if (outcome.ok()) {
             finish(turn, new Operated(site));
-        } else if (outcome.status() == Outcome.Status.REFUSED
+        } else if (outcome.status() == Answer.Status.REFUSED
                 && !turn.hostOf(site).equals(Optional.of(turn.host()))) {
             // Its host was lost before the command went out. Refused means that it did not act, and never will.
             tryAgain(turn);
@@ -105,50 +107,41 @@ public final class Crew implements Agent {
         }
     }
 
-    private static boolean isFlawed(DeviceReading reading) {
-        return reading.value().is(PointValue.class)
-                && !reading.as(PointValue.class).flaws().isEmpty();
-    }
-
-    /** Modbus gives a bare value, and IEC 104 one with its quality. */
-    private static boolean sawFault(DeviceReading reading) {
-        return reading.value().is(PointValue.class)
-                ? reading.as(PointValue.class).on()
-                : reading.as(Boolean.class);
-    }
-
     private static void proceed(Turn turn) {
-        if (jobs(turn).isEmpty() || turn.get(AWAITED).isPresent()) {
+        if (jobs(turn).isEmpty() || turn.get(BUSY, false)) {
             return;
         }
-        Job job = jobs(turn).getFirst();
+        Job job = jobs(turn).getFirst().job();
         String host = turn.hostOf(job.site()).orElse("");
         if (host.isEmpty() || turn.now().isAfter(job.deadline())) {
             finish(turn, new Failed(job.site(), host.isEmpty() ? "no host has it" : "not reached in time"));
         } else if (!host.equals(turn.host())) {
             turn.hop(host);
         } else if (job.task() == Task.READ) {
-            turn.set(AWAITED, turn.read(DeviceRead.at(host, Feeder.CONNECTOR, Feeder.indicatorOf(job.site()))));
+            turn.set(BUSY, true);
+            turn.ask(DeviceRead.at(host, Feeder.CONNECTOR, Feeder.indicatorOf(job.site())))
+                    .then("indicatorRead", job.site());
         } else {
+            turn.set(BUSY, true);
             Effect operate = Effect.at(host, Feeder.CONNECTOR, job.site(), job.task() == Task.CLOSE);
-            turn.set(AWAITED, turn.effect(operate.before(job.deadline())));
+            turn.command(operate.before(job.deadline())).then("operated");
         }
     }
 
     private static void tryAgain(Turn turn) {
-        turn.remove(AWAITED);
+        turn.remove(BUSY);
         turn.setTimer("retry", RETRY);
     }
 
-    private static void finish(Turn turn, Object report) {
-        List<Job> jobs = jobs(turn);
-        turn.send(jobs.getFirst().dispatcher(), report);
+    private static void finish(Turn turn, Report report) {
+        List<Order> jobs = jobs(turn);
+        turn.answer(jobs.getFirst().question(), report);
         turn.set(JOBS, new Jobs(List.copyOf(jobs.subList(1, jobs.size()))));
-        turn.remove(AWAITED);
+        turn.remove(BUSY);
         proceed(turn);
     }
 
-    private static List<Job> jobs(Turn turn) {
+    private static List<Order> jobs(Turn turn) {
         return turn.get(JOBS, new Jobs(List.of())).waiting();
     }
 }

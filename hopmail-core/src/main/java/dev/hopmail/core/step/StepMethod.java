@@ -1,0 +1,133 @@
+package dev.hopmail.core.step;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Answer;
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Step;
+import dev.hopmail.api.Turn;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Step} of an agent's class. A class is examined only once one of its agents names a step. */
+public final class StepMethod {
+    private static final ClassValue<Map<String, StepMethod>> OF_CLASS = new ClassValue<>() {
+        @Override
+        protected Map<String, StepMethod> computeValue(Class<?> type) {
+            Map<String, StepMethod> steps = new HashMap<>();
+            for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+                for (Method method : owner.getDeclaredMethods()) {
+                    if (method.isAnnotationPresent(Step.class) && !method.isBridge()) {
+                        steps.merge(method.getName(), new StepMethod(method), StepMethod::overriding);
+                    }
+                }
+            }
+            return steps;
+        }
+    };
+
+    private final Method method;
+    private final boolean takesList;
+    private final @Nullable StateKey<Object> context;
+
+    @SuppressWarnings("unchecked")
+    private StepMethod(Method method) {
+        this.method = method;
+        Type[] types = method.getGenericParameterTypes();
+        takesList = types.length > 1
+                && types[1] instanceof ParameterizedType list
+                && list.getRawType().equals(List.class)
+                && list.getActualTypeArguments()[0].equals(Answer.class);
+        if (types.length < 2
+                || types.length > 3
+                || !types[0].equals(Turn.class)
+                || !(takesList || types[1].equals(Answer.class))) {
+            throw new IllegalArgumentException(
+                    this + " must take a Turn, then an Answer or a List<Answer>, and then at most one context");
+        }
+        if (method.getName().length() > Limits.STEP_CHARS) {
+            throw new IllegalArgumentException("the name of " + this + " is over " + Limits.STEP_CHARS + " characters");
+        }
+        if (types.length == 3) {
+            Class<?> declared = method.getParameterTypes()[2];
+            Class<?> boxed = MethodType.methodType(declared).wrap().returnType();
+            context = new StateKey<>("context", (Class<Object>) boxed, declared.isPrimitive() ? boxed : types[2]);
+        } else {
+            context = null;
+        }
+        method.setAccessible(true);
+    }
+
+    private StepMethod overriding(StepMethod inherited) {
+        if (method.getDeclaringClass().equals(inherited.method.getDeclaringClass())) {
+            throw new IllegalArgumentException(this + " is declared twice; give each step a name of its own");
+        }
+        return this;
+    }
+
+    /** Throws unless the agent has that step, with parameters for one answer or a list, and for a context or none. */
+    public static StepMethod find(Agent agent, String name, boolean list, boolean hasContext) {
+        Class<?> type = inside(agent).getClass();
+        Map<String, StepMethod> steps = OF_CLASS.get(type);
+        StepMethod step = steps.get(name);
+        if (step == null) {
+            throw new IllegalArgumentException(type.getSimpleName() + " has no step named " + name
+                    + "; its methods with @Step are " + new TreeSet<>(steps.keySet()));
+        } else if (step.takesList != list) {
+            throw new IllegalArgumentException(step
+                    + (list
+                            ? " must take a List<Answer>, since it follows turn.all"
+                            : " takes a List<Answer>, so it must follow turn.all"));
+        } else if ((step.context != null) != hasContext) {
+            throw new IllegalArgumentException(
+                    step + (hasContext ? " has no third parameter for its context" : " needs a context, but has none"));
+        }
+        return step;
+    }
+
+    private static Agent inside(Agent agent) {
+        return agent instanceof WatchedAgent watched ? watched.inside() : agent;
+    }
+
+    public byte[] encodeContext(Object value) {
+        StateKey<Object> key = Objects.requireNonNull(context);
+        if (!key.type().isInstance(value)) {
+            throw new IllegalArgumentException(this + " takes a context of the type "
+                    + key.type().getSimpleName() + ", not " + value.getClass().getSimpleName());
+        }
+        return key.encode(value);
+    }
+
+    /** {@code answers} is an {@link Answer} or a list of them. */
+    public void run(Agent agent, Turn turn, Object answers, byte @Nullable [] stored) {
+        try {
+            if (context == null) {
+                method.invoke(inside(agent), turn, answers);
+            } else {
+                method.invoke(inside(agent), turn, answers, context.decode(Objects.requireNonNull(stored)));
+            }
+        } catch (ReflectiveOperationException e) {
+            Throwable thrown = e instanceof InvocationTargetException ? Objects.requireNonNull(e.getCause()) : e;
+            if (thrown instanceof Error error) {
+                throw error;
+            }
+            throw thrown instanceof RuntimeException unchecked
+                    ? unchecked
+                    : new IllegalStateException(this + " threw " + thrown, thrown);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the step " + method.getDeclaringClass().getSimpleName() + "." + method.getName();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.hopmail.runtime.bundle;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.AgentFilter;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.runtime.operate.Operator;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.ZipException;
+
+/** Refuses code that lacks a step for which agents wait. Agents are searched only if it lacks a step of the active version. */
+record StepCheck(ClientNode client, Operator operator) {
+    private static final int NAMED_AGENTS = 3;
+    private static final String OVERRIDE = "add --drop-steps, which pauses each such agent when its answer comes";
+
+    /** Those of a stored version. There are none in one that is not stored, or that no host could load. */
+    List<DeclaredStep> stepsOf(RosterAnswer.Bundles stored, long version) {
+        for (Bundle bundle : stored.bundles()) {
+            if (bundle.version() == version) {
+                try {
+                    return Download.examine(operator, version, jar -> DeclaredStep.allIn(jar, bundle.agentTypes()));
+                } catch (UncheckedIOException e) {
+                    if (!(e.getCause() instanceof ZipException)) {
+                        throw new HopmailException(
+                                Problem.CONFLICT,
+                                "cannot fetch version " + version + " to compare its steps: " + e.getMessage()
+                                        + ". Try again, or " + OVERRIDE);
+                    }
+                }
+            }
+        }
+        return List.of();
+    }
+
+    /** {@code offered} gives the steps of the code that is to replace the active version. */
+    void requireAwaited(RosterAnswer.Bundles stored, String name, Supplier<List<DeclaredStep>> offered) {
+        List<DeclaredStep> active = stepsOf(stored, stored.active());
+        List<DeclaredStep> kept = active.isEmpty() ? List.of() : offered.get();
+        for (DeclaredStep step : active) {
+            List<String> waiting = kept.contains(step) ? List.of() : waitingFor(step, name);
+            if (!waiting.isEmpty()) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "%s lacks the step %s, for which agents wait, such as %s. Keep it until they have gone on, or %s. List them with: hopmail agents --type %s --tag %s%s=%s"
+                                .formatted(
+                                        name,
+                                        step,
+                                        String.join(", ", waiting),
+                                        OVERRIDE,
+                                        step.type(),
+                                        AgentFilter.STEP_TAG,
+                                        step.name(),
+                                        AgentFilter.STEP_TAG_VALUE));
+            }
+        }
+    }
+
+    private List<String> waitingFor(DeclaredStep step, String name) {
+        if (step.name().length() > Limits.STEP_CHARS) {
+            return List.of();
+        }
+        try {
+            return Operator.await(
+                    client.find(AgentFilter.all().ofType(step.type()).waitingFor(step.name()), "", NAMED_AGENTS));
+        } catch (HopmailException e) {
+            // A timeout would say that the deploy may have happened.
+            throw new HopmailException(
+                    e.problem() == Problem.DENIED ? Problem.DENIED : Problem.CONFLICT,
+                    "%s lacks the step %s, and the search for agents that wait for it failed: %s. Search again with the right to read all agents, or %s"
+                            .formatted(name, step, e.getMessage(), OVERRIDE));
+        }
+    }
+
+    /** Nobody can refuse a canary's widening or its withdrawal, so each version must have the other's steps. */
+    void requireSame(RosterAnswer.Bundles stored, String name, List<DeclaredStep> offered) {
+        List<DeclaredStep> active = stepsOf(stored, stored.active());
+        List<String> differing = Stream.concat(active.stream(), offered.stream())
+                .filter(step -> !(active.contains(step) && offered.contains(step)))
+                .map(DeclaredStep::toString)
+                .toList();
+        if (!differing.isEmpty()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "a canary needs the same steps as the active version, but only one of " + name + " and version "
+                            + stored.active() + " has " + Names.summary(differing)
+                            + ". Add or remove steps with a plain deploy, and try the code that uses them in a canary");
+        }
+    }
+}
