@@ -59,6 +59,7 @@ Each was seen in the simulator.
 | A placement is good or bad by one limit | Heirs were replaced whenever the depots' loads wavered | What is placed stays until it is a quarter of a depot over |
 | A relieved server never leads during its rest | With three servers that turned slow in turn, the third had nobody to go to | In a small cluster, rests do not hold up a leader that had borne its load |
 | Only a line of 80 ms is gross | A small cluster's home stayed behind a long line, since that server's hosts were near | That margin is for large clusters, whose lines are noisy. Small ones have 20 ms |
+| Some server of a small cluster has room for any depot | Room is a share of the cluster's work, so a depot that did most of it stayed on a thin line for up to 255 s, in 6 of 91 seeds | A small cluster's depot leaves a grossly slow server whether or not there is room. In those six seeds it now leaves after 19 s, as in the rest |
 | Handovers are independent | When two depots moved in one round, one message waited 211 ms. Each new leader looks first for the other's old one, and again after 150 ms | A leader also asks the first member in the map |
 
 ## What a second reader found

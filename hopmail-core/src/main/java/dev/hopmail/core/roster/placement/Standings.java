@@ -310,10 +310,11 @@ final class Standings {
         if (large) {
             return canLead(member, group);
         }
+        String first = group.members().getFirst();
         return looksSound(member)
-                && (!resting(member)
-                        || !twofold(server(group.members().getFirst()).trialNanos(), medianNanos))
-                && (hasRoom(member, group, 0) || member.equals(leader(group)));
+                && (!resting(member) || !twofold(server(first).trialNanos(), medianNanos))
+                // Room is a share of the cluster's work, so nobody has any for a depot that does most of it.
+                && (hasRoom(member, group, 0) || member.equals(leader(group)) || gross(first));
     }
 
     boolean measured(String name) {

@@ -159,6 +159,35 @@ final class PlacementPlannerTest {
         assertThat(plan().steps()).isEmpty();
     }
 
+    /** Each server leads a depot, so none has room for the one that does most of the work. */
+    @ParameterizedTest
+    @CsvSource({"3, 35, true", "5, 35, true", "3, 7.5, false"})
+    void aSmallClustersBusiestDepotLeavesAGrosslySlowServerThoughNoOtherHasRoom(
+            int servers, double millis, boolean leaves) {
+        topology = new Topology(Planner.across(
+                "small",
+                IntStream.range(0, 2 * servers)
+                        .mapToObj(i -> new Machine(
+                                "m" + i, "m" + i, "region-" + i % servers, i < servers ? 0 : 2, i < servers ? 1 : 0))
+                        .toList(),
+                7400,
+                Layout.DEFAULT,
+                List.of()));
+        abroadNanos = 2 * MILLI;
+        int depot = topology.depots().getFirst();
+        String slow = first(depot);
+        depots.clear();
+        report(depot, 30, Survey.NEVER);
+        delays.clear();
+        topology.map().servers().forEach(server -> delays.put(server.name(), 2 * MILLI));
+        delays.put(slow, (long) (millis * MILLI));
+        assertThat(depotLeaders()).containsExactlyInAnyOrderElementsOf(delays.keySet());
+
+        settle();
+
+        assertThat(!first(depot).equals(slow)).isEqualTo(leaves);
+    }
+
     @Test
     void nothingMovesUntilMostServersAreMeasured() {
         IntStream.range(80, 200).forEach(i -> delays.put("server-" + i, Survey.UNMEASURED));
