@@ -190,3 +190,16 @@ district. It counts over three simulated seconds. These counts are of commit `2f
 
 A host's costs do not grow with the fleet. Announcements grow with the square of the number of groups, and so do bulletins, up to 2,000 a second
 from each leader. Both wait to share other frames' packets. The larger run was made with `HOPMAIL_JAVA_OPTS=-Xmx9g`.
+
+## A story that did not repeat
+
+`SlowServerTest` failed once on a fresh machine, though its seed is fixed. The first guess was the order of `Set.of` or of a hash table of objects, which differs between JVMs. That was wrong.
+
+| Experiment | Result |
+|---|---|
+| Search the simulator and its tests for clocks and unseeded numbers | One: the tests' large values came from `ThreadLocalRandom`. Eleven classes used them |
+| Run every simulator test on a JDK whose collections log each pass over a `Set.of`, a `Map.of`, or a hash table whose keys are not strings or numbers | About 50 places. Each one's keys hash by value, or its result does not depend on the order |
+| With seeded values, compare each test's fingerprint between two runs. They differed in collector, processor count, identity hashes, time zone and order of classes | All 1,952 were equal. The 300 random seeds ran only once |
+| Run the failing story with 91 other seeds for its values | In 6, the depot stayed on its thin line for 35 to 255 s. That was [the planner's fault](placement.md#wrong-guesses) |
+
+The test was right, and is unchanged. Pinning the JVM's hashes for tests was the other option. It would have hidden such faults instead of showing that there are none, and needs the JDK's internals.
