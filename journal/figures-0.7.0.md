@@ -68,3 +68,19 @@ Python used `send_many` in 0.7.0, and a loop of `send` in 0.6.0. The second tabl
 |---|---|---|
 | After `hopmail prepare` | 918, and 1,231 | 787, and 1,356 |
 | Without it | 1,544, and 1,864 | 1,369, and 1,993 |
+
+## A substation's host, a failing server and a power cut
+
+0.6.0 and `ce30fc4e` took turns on one machine of 32 cores, three times each. `faulty-servers.toml` ran on 8 cores, beside the other two on 16. The hypervisor withheld up to 10% in 0.6.0's first run, 4% in its third, and at most 1% otherwise.
+
+| Measure | 0.6.0 | 0.7.0 |
+|---|---|---|
+| `sparse.toml`: p99, ms | 48.9; 13.9; 14.5 | 14.9; 13.8; 13.8 |
+| Cores of its servers | 3.60; 3.25; 3.29 | 3.70; 3.39; 3.48 |
+| Cores of its hosts | 4.41; 3.89; 3.90 | 3.85; 3.56; 3.55 |
+| Memory of one host, MiB | 121; 121; 121 | 124; 124; 123 |
+| `power-cut.toml`: recovery, s (goal 8) | 23.2; 21.5; 23.9 | 21.1; 17.2; 21.0 |
+| `faulty-servers.toml`: p99.9 of the whole run, ms | 1,944; 1,158; 1,340 | 1,421; 1,064; 872 |
+| Its longest wait after a leader is killed, ms | 959; 327; 284 | 285; 271; 294 |
+
+So a host costs 9% less CPU and 2% more memory, and its servers about 5% more CPU. The power cut misses its goal by as much as before.
