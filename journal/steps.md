@@ -43,3 +43,4 @@ The figures are microseconds of processor time for one question and its answer: 
 A step costs the same as the code that it replaces, within the noise. With 9,000 waits open, both cost about a fifth more.
 
 An agent with no waits writes and sends the same bytes as before. Its host looks at the first character of each kind, key and timer's name, and looks up one key for each outcome or reading.
+A comparison with the build before could not show that cost. The machine was busy, and the older build's own runs of bare mail ranged from 20 to 33 microseconds at the hosts, against 17 to 22 for the newer.

@@ -39,6 +39,13 @@ class ApiUseTest {
         }
     }
 
+    static final class Asking implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.ask("meter", "volts", message.age()).then("measured");
+        }
+    }
+
     static final class Hooked implements Agent {
         @Override
         public void onMessage(Turn turn, Message message) {}
@@ -95,6 +102,7 @@ class ApiUseTest {
     void aJarNeedsOnlyTheLevelOfWhatItNames() throws IOException {
         assertThat(useOf(Plain.class, "reply").level()).isZero();
         assertThat(useOf(Rejecting.class, "reply")).isEqualTo(new ApiUse(6, "Turn.reject"));
+        assertThat(useOf(Asking.class, "reply")).isEqualTo(new ApiUse(8, "Turn.ask"));
         assertThat(useOf(Hooked.class, "reply")).isEqualTo(new ApiUse(6, "Agent.onFailure"));
     }
 
