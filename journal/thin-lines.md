@@ -29,7 +29,16 @@ In the simulator (`ThinLineTest`), with a command every 3 s meanwhile:
 No command took a second longer than without the download. On real processes behind one shared queue of 64 kbit/s (`deploy-spares-a-thin-line`), that queue held at most 0.22 s.
 A fat, long line pays for this, since only one slice is under way.
 
-An agent that brings a command now runs the old code at a late host. The rule for deploys already says that each version must read the other's state. Other hops still wait, since they lose only time.
+### An agent that brings a command
+
+| Option | Verdict |
+|---|---|
+| Its hop waits, as in 0.6.0 | The command expires during a download of minutes |
+| It runs the old code there | Built first, and taken out. An agent that has run the new code went back to the old, with state and an outcome that the old might misread |
+| **It hops, and only its handlers wait** | Chosen. A command needs no agent code, so it is in time. The price is that the agent's other mail waits for the rest of the download |
+
+Other hops still wait where they are, since their agents can run on meanwhile.
+The first version of this rule also held an agent that hopped to its own host, which `deploy-spares-a-thin-line` showed. Such an agent has not been away, and now runs on (`host/CodeWaits`).
 
 ## Metered hosts
 

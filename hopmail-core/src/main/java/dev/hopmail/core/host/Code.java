@@ -15,11 +15,6 @@ public interface Code {
     /** The current bundle. When it changes, each agent gets a new instance before its next turn. */
     long bundle();
 
-    /** Whether the current bundle has that type. */
-    default boolean has(String type) {
-        return true;
-    }
-
     /** A new instance from the current bundle or the built-in types. Throws if there is no such type. */
     Agent instantiate(String type);
 

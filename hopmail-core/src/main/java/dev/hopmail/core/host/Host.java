@@ -402,9 +402,6 @@ public final class Host implements Node {
                 // Its agent is here, though no pulse may have said so yet.
                 seated = Math.max(1, seated);
                 performer.perform(order);
-                if (depotLinks.codePending()) {
-                    scheduler.commandsWithoutCode(order.agent());
-                }
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
             case DepotFrame.Welcome _, DepotFrame.Farewell _, DepotFrame.Redistricted _, DepotFrame.Prefetch _ -> {}
@@ -562,7 +559,7 @@ public final class Host implements Node {
         loader.proceed();
         readings.proceed();
         if (inSession && depotLinks.clock().settled()) {
-            scheduler.dispatch(depotLinks.codePending());
+            scheduler.dispatch();
             if (window.pingDue()) {
                 send(window.ping());
             }
@@ -588,6 +585,11 @@ public final class Host implements Node {
         @Override
         public boolean crashIsNews() {
             return Host.this.crashIsNews();
+        }
+
+        @Override
+        public boolean fetchesCode() {
+            return depotLinks.codePending();
         }
 
         @Override

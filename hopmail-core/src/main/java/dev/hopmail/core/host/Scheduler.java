@@ -11,10 +11,7 @@ import dev.hopmail.core.uplink.Input;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Decides which guests run which turns next. Turns do not wait for each other's commits, as nothing escapes before one. */
@@ -29,6 +26,9 @@ final class Scheduler implements Job.Listener {
         void send(HostFrame frame);
 
         boolean uplinkBusy();
+
+        /** Whether it lacks the active bundle. */
+        boolean fetchesCode();
 
         /** Whether its last process crashed, and it is still telling of that. */
         boolean crashIsNews();
@@ -53,8 +53,7 @@ final class Scheduler implements Job.Listener {
     // Runnable guests whose last turn was heavy. They wait apart, so that the others need not wait behind them.
     private final ArrayDeque<Guest> heavy = new ArrayDeque<>();
     private final DueTimers due = new DueTimers();
-    private final Set<Guest> awaitingCode = new LinkedHashSet<>();
-    private final Set<String> commanding = new HashSet<>();
+    private final CodeWaits codeWaits;
     private final ReadAhead readAhead = new ReadAhead();
     private final RunningJobs jobs = new RunningJobs();
     private final TurnRoom turnRoom;
@@ -81,6 +80,7 @@ final class Scheduler implements Job.Listener {
         this.handlers = handlers;
         this.turnRoom = context.room();
         this.suspects = new Suspects(this::announce, turnRoom::release, host::crashIsNews);
+        this.codeWaits = new CodeWaits(host::fetchesCode);
         this.guests = guests;
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
@@ -106,9 +106,7 @@ final class Scheduler implements Job.Listener {
     }
 
     void codeReady() {
-        commanding.clear();
-        awaitingCode.forEach(this::wake);
-        awaitingCode.clear();
+        codeWaits.end(this::wake);
     }
 
     private void timerDue(Guest guest) {
@@ -119,8 +117,8 @@ final class Scheduler implements Job.Listener {
         }
     }
 
-    /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
-    void dispatch(boolean codePending) {
+    /** Starts a job for each guest that has work. */
+    void dispatch() {
         micros = context.clock().micros();
         alarms.ring(micros, this::timerDue);
         serveLine();
@@ -130,8 +128,8 @@ final class Scheduler implements Job.Listener {
         if (!mail.isEmpty()) {
             serveMail();
         }
-        serveQueues(codePending);
-        servePiledTimers(codePending);
+        serveQueues();
+        servePiledTimers();
         alarms.scheduleWake(micros, !due.isEmpty());
     }
 
@@ -139,13 +137,13 @@ final class Scheduler implements Job.Listener {
      * A guest fires one timer a round, so a pile of them would take a wake-up each. Further rounds use only what is left
      * over: no mail waits, and every guest whose timer is due takes part in each.
      */
-    private void servePiledTimers(boolean codePending) {
+    private void servePiledTimers() {
         for (int left = TIMERS_AT_ONCE; timersPiledUp && !behind && due.size() <= left && window.open(); ) {
             timersPiledUp = false;
             if (!due.isEmpty()) {
                 left -= due.size();
                 admitTimers();
-                serveQueues(codePending);
+                serveQueues();
             }
         }
     }
@@ -203,7 +201,7 @@ final class Scheduler implements Job.Listener {
         forgetMail();
     }
 
-    private void serveQueues(boolean codePending) {
+    private void serveQueues() {
         long heavyRoom = window.roomForHeavyTurns();
         int turns = 0;
         while (window.open()) {
@@ -213,11 +211,11 @@ final class Scheduler implements Job.Listener {
             } else if (heavyRoom > 0 && !heavy.isEmpty()) {
                 Guest guest = heavy.remove();
                 long weight = guest.lastWeight;
-                int planned = serve(guest, codePending);
+                int planned = serve(guest);
                 heavyRoom -= planned > 0 ? weight : 0;
                 turns += planned;
             } else if (!runnable.isEmpty()) {
-                turns += serve(runnable.remove(), codePending);
+                turns += serve(runnable.remove());
             } else {
                 break;
             }
@@ -227,15 +225,9 @@ final class Scheduler implements Job.Listener {
     }
 
     /** Gives the number of turns that it planned. */
-    private int serve(Guest guest, boolean codePending) {
+    private int serve(Guest guest) {
         guest.queued = false;
-        if (guest.dropped || guest.awaitsHop()) {
-            return 0;
-        }
-        if (codePending
-                && guest.instance == null
-                && !(commanding.contains(guest.name) && context.code().has(guest.type))) {
-            awaitingCode.add(guest);
+        if (guest.dropped || guest.awaitsHop() || codeWaits.holds(guest)) {
             return 0;
         }
         Steps steps = plan(guest);
@@ -244,12 +236,6 @@ final class Scheduler implements Job.Listener {
             start(guest, steps);
         }
         return planned;
-    }
-
-    /** That agent has a command here while a bundle is being fetched. It runs on the old one, so that it hears the outcome. */
-    void commandsWithoutCode(String agent) {
-        commanding.add(agent);
-        awaitingCode.stream().filter(guest -> guest.name.equals(agent)).toList().forEach(this::wake);
     }
 
     /** As {@link DueTimers#lateMicros}. */
@@ -351,7 +337,7 @@ final class Scheduler implements Job.Listener {
     }
 
     void dropped(Guest guest) {
-        awaitingCode.remove(guest);
+        codeWaits.dropped(guest);
         turnRoom.dropped(guest);
         Job job = suspects.announced(guest.attachment);
         if (job != null && !jobs.contains(job)) {

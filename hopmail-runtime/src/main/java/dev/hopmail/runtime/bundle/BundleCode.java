@@ -120,11 +120,6 @@ public final class BundleCode implements Code {
     }
 
     @Override
-    public boolean has(String type) {
-        return current.types().containsKey(type);
-    }
-
-    @Override
     public Agent instantiate(String type) {
         return instantiate(type, bundle());
     }

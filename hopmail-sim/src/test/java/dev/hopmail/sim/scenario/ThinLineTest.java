@@ -7,6 +7,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.SimDownloads;
 import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -92,16 +93,54 @@ final class ThinLineTest {
     }
 
     @Test
-    void anAgentThatBringsACommandDoesNotWaitForTheJar() {
+    void anAgentsCommandDoesNotWaitForTheJarButItsHandlersDo() {
         rig.create("visitor", "host-2");
+        List<Boolean> hadTheJar = new ArrayList<>();
+        rig.on("arrival", (_, _) -> hadTheJar.add(downloads.has(1)));
+        rig.on("later", (_, _) -> hadTheJar.add(downloads.has(1)));
         rig.network.bandwidth(List.of(rig.machine(THIN)), 64_000);
-        deploy(900_000);
+        deploy(150_000);
         rig.runSeconds(10);
 
         assertThat(secondsToTrip("visitor", "visit")).isLessThan(2);
-        assertThat(secondsToTrip("visitor", "trip")).isLessThan(2);
+        rig.send("visitor", "later");
         assertThat(rig.hostOf("visitor")).isEqualTo(THIN);
         assertThat(downloads.has(1)).isFalse();
+
+        assertThat(rig.awaitDiary("visitor", 2)).containsExactly("visit", "later");
+        assertThat(hadTheJar).containsExactly(true, true);
+    }
+
+    @Test
+    void anAgentThatHopsToItsOwnHostRunsOnDuringTheDownload() {
+        rig.network.bandwidth(List.of(rig.machine(THIN)), 64_000);
+        deploy(900_000);
+        rig.runSeconds(5);
+
+        for (int i = 0; i < 3; i++) {
+            assertThat(secondsToTrip("local", "visit")).isLessThan(2);
+            rig.runSeconds(2);
+        }
+        assertThat(rig.inspect("local").location().incarnation()).isGreaterThan(3);
+        assertThat(downloads.has(1)).isFalse();
+    }
+
+    @Test
+    void anAgentThatComesBackDuringTheDownloadDoesNotRunTheOldCodeAgain() {
+        rig.network.bandwidth(List.of(rig.machine(THIN)), 64_000);
+        deploy(150_000);
+        rig.runSeconds(5);
+        assertThat(secondsToTrip("local", "trip")).isLessThan(2);
+        rig.move("local", "host-2");
+        rig.runSeconds(1);
+        List<Boolean> hadTheJar = new ArrayList<>();
+        rig.on("arrival", (_, _) -> hadTheJar.add(downloads.has(1)));
+
+        assertThat(secondsToTrip("local", "visit")).isLessThan(2);
+        assertThat(downloads.has(1)).isFalse();
+        rig.until(() -> !hadTheJar.isEmpty());
+
+        assertThat(hadTheJar).containsExactly(true);
     }
 
     @Test

@@ -190,7 +190,7 @@ public final class Departures implements Reviewer {
         if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
             return forRoom(agent, host);
         }
-        // A download can take minutes, and a command would expire meanwhile.
+        // A download can take minutes, and a command would expire meanwhile. Its agent runs no turn there until then.
         if (lacksCode(host) && !hostName.equals(agent.host) && !Binding.hasEffectFor(agent, hostName)) {
             return new Reason(Kind.CODE, host.depot());
         }
