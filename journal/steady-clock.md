@@ -44,6 +44,36 @@ Every clock, disk and frame is the same in all three. So a rule that acts in the
 An early `EXPIRED` is true, and the agent can record the command again, but a late action cannot be undone. So the promises [state this as an assumption](../docs/promises.md#what-they-assume).
 `SteadyClockTest.aDeadlineFromOutsideHoldsOnceMostSlowClocksAreMended` is the second run.
 
+## Suspensions
+
+A suspension stops a monotonic clock. A leader that woke in office stamped turns with its old time, and then caught up, so new commands aged by the whole sleep. A random seed showed it.
+
+| Option | Verdict |
+|---|---|
+| Add each leap of the wall clock to the steady clock | A clock that was only set would expire every command |
+| Linux's `CLOCK_BOOTTIME` | It counts only the suspensions that the guest takes part in, and not a hypervisor's |
+| Correct the stamps afterwards, by a log record | The commands may have expired or left in a parcel by then |
+| **After a leap, propose nothing until the others have answered** | Chosen. Entries that waited are stamped again (`group/Batches`). It waits for all members, or for 250 ms after the first |
+
+So a leader whose wall clock is set forward by over a second commits nothing for a heartbeat and a round trip, and 250 ms more if a member is down. A leader that catches up also takes the earliest time that the answer allows. It took the latest, which aged commands by a slow answer's round trip.
+
+A host now notes the leaps of its own wall clock too (`host/EffectClock`). It used to go by the skew of the host that recorded the command, so after a hop to a slower host it missed a suspension of every machine. `SuspensionTest` has both cases.
+
+### What no rule can decide
+
+**An early end.** A leader stamps a turn, and both its clocks stand still for a minute, either just before the stamp or just after. The other servers are paused meanwhile, and the turn's host is then lost. Every clock and frame at the servers is the same in both runs, but the command is new in one and a minute old in the other.
+The same holds for a majority that slept together and cannot reach the rest, since to them it looks like a jump of their wall clocks. Expiring is the harmless error. Where the host survives, its monotonic clock could tell the runs apart. That is not built.
+
+**A late start.** A command has 30 s. Take two runs:
+
+1. Every machine is suspended for a minute, and the host's wall clock misses that. The command must not act.
+2. Nothing is suspended, and the servers' wall clocks jump ahead by a minute. It should act.
+
+All clocks show the same in both. Hopmail promises the second, since a bad time server is far more common than the first, and `before` is there for those who want the other choice.
+A host with a slow clock that has restarted since the suspension sees just what the second run's host does after a restart.
+
+Time on the network, before a hop to a slower host, looks the same as servers that are ahead. That case is not impossible: each turn could bear its host's monotonic clock, for its leader to compare with that host's beats. It is not built, and a link's 12 s of silence bound each leg.
+
 ## What it costs, and what is left
 
 A restart of a whole depot expires its waiting commands early. So does a restart of most of it while the rest cannot be reached.

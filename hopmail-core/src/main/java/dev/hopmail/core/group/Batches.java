@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.flow.Credits;
@@ -23,13 +24,15 @@ final class Batches<R> implements OpenEntry {
 
     private static final int MAX_UNCOMMITTED = 128;
 
-    private record Batch(Slice entry, int records, List<Runnable> afterwards) {}
+    /** {@code settings} is the steady clock's count as the entry was opened, and {@code addedNanos} the time of its last record. */
+    private record Batch(Slice entry, int records, List<Runnable> afterwards, int settings, long addedNanos) {}
 
     private final GroupContext<R> context;
     private final RecordLayout<R> layout;
     private final BatchPace pace;
     private final GroupState state;
     private final CutNumber cut;
+    private final SteadyClock clock;
     private final Levels levels;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
     private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
@@ -41,6 +44,7 @@ final class Batches<R> implements OpenEntry {
     private long openedNanos;
     private long lastAddedNanos;
     private SteadyTime openSteady = SteadyTime.NONE;
+    private int openSettings;
     private int headerBytes;
     private long openCut;
     private int openRevocations;
@@ -52,7 +56,8 @@ final class Batches<R> implements OpenEntry {
     private long proposedEntries;
     private long proposedBytes;
 
-    Batches(GroupContext<R> context, Service<R> service, GroupState state, CutNumber cut) {
+    Batches(GroupContext<R> context, Service<R> service, GroupState state, CutNumber cut, SteadyClock clock) {
+        this.clock = clock;
         this.state = state;
         this.cut = cut;
         this.levels = context.env().levels();
@@ -106,7 +111,8 @@ final class Batches<R> implements OpenEntry {
             micros = context.env().micros();
             openedNanos = now;
             lastAddedNanos = now;
-            openSteady = context.steady();
+            openSteady = clock.now();
+            openSettings = clock.settings();
             openCut = cut.get();
             openRevocations = revocations;
             open.useFormat(levels.current());
@@ -137,7 +143,7 @@ final class Batches<R> implements OpenEntry {
 
     private void close(Slice entry) {
         open.checkWhole();
-        full.add(new Batch(entry, records, afterwards));
+        full.add(new Batch(entry, records, afterwards, openSettings, lastAddedNanos));
         pendingBytes += open.size();
         open = open.size() > 2 * FULL_BYTES ? new Out(4096) : open;
         open.clear();
@@ -154,6 +160,9 @@ final class Batches<R> implements OpenEntry {
     /** Proposes at once after a quiet spell. Otherwise records gather for a moment, to share a sync and a packet. */
     void flush(ReplicatedLog log) {
         pace.burst();
+        if ((urgent || !full.isEmpty()) && !clock.settled()) {
+            return;
+        }
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = context.env().nanos();
             long wait = pace.untilCut(
@@ -172,7 +181,7 @@ final class Batches<R> implements OpenEntry {
             }
         }
         while (!full.isEmpty()) {
-            Batch batch = full.remove();
+            Batch batch = restamped(full.remove());
             if (uncommitted.isEmpty()) {
                 waitingSince = context.env().nanos();
             }
@@ -181,6 +190,24 @@ final class Batches<R> implements OpenEntry {
             proposedBytes += batch.entry().length();
             log.propose(batch.entry());
         }
+    }
+
+    /** If the steady clock has caught up since that entry was opened, its commands would count as older by as much. */
+    private Batch restamped(Batch batch) {
+        if (batch.settings() == clock.settings()) {
+            return batch;
+        }
+        Slice entry = batch.entry();
+        In in = new In(entry.array(), entry.from(), entry.length());
+        EntryHeader old = EntryHeader.read(in);
+        SteadyTime added =
+                clock.now().plusMicros((batch.addedNanos() - context.env().nanos()) / 1_000);
+        Out out = new Out(entry.length());
+        new EntryHeader(old.format(), old.micros(), old.cut(), added, old.revocations()).write(out);
+        out.writeRaw(in.array(), in.position(), in.remaining());
+        pendingBytes += out.size() - entry.length();
+        return new Batch(
+                Slice.of(out.toBytes()), batch.records(), batch.afterwards(), clock.settings(), batch.addedNanos());
     }
 
     void apply(Slice entry) {

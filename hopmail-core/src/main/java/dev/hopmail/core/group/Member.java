@@ -124,7 +124,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.leaders = new Leaders(this, service, seen, peers, cut);
         this.steadyClock = new SteadyClock(env, topology.depots().contains(group));
         this.standbyLinks = new StandbyLinks(leaders);
-        this.batches = new Batches<>(this, service, state, cut);
+        this.batches = new Batches<>(this, service, state, cut, steadyClock);
         this.headroom = new Headroom(this, memory, this::footprint, batches::pendingFootprint);
         this.log = logs.create(env, new Fellows(), new Machine());
         this.freeze = new Freeze(env, log, this::closed);
@@ -221,6 +221,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     topology.district(group).size(),
                     leaders.groups().size());
         }
+        var _ = steadyClock.settled();
         batches.tick();
         cut.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
@@ -332,7 +333,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.AskTime ask -> link.send(steadyClock.answer(ask));
             case GroupFrame.Time time -> {
                 if (peer.group == group) {
-                    steadyClock.heard(time, inOffice);
+                    steadyClock.heard(peer.server, time, inOffice);
                 }
             }
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);

@@ -2,7 +2,9 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.Env;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,10 @@ final class SteadyClock {
     // Far more than two sound machines drift apart.
     private static final int DRIFT_DIVISOR = 100;
     private static final long BEHIND_MICROS = 1_000_000;
+    // After a leap, the first member to answer may have slept too.
+    private static final long PATIENCE_NANOS = 250_000_000;
+    // A leader that nobody answers has left office by then.
+    private static final long LONGEST_DOUBT_NANOS = 5_000_000_000L;
     // A restored group counts its terms again, and must not take up a run of its former life.
     private static final int RANDOM_BITS = 12;
 
@@ -28,23 +34,67 @@ final class SteadyClock {
     /** How far it may be ahead of the leader's: the round trips in which it was learnt. */
     private long doubtNanos;
 
+    private int settings;
+    private long wallLeadMicros;
+    /** When its wall clock leapt ahead of the monotonic one, for as long as the others have yet to say why. */
+    private @Nullable Long leaptNanos;
+
+    private final Set<String> answeredSinceLeap = new HashSet<>();
+    private long waitsUntilNanos;
+
     /** One that is not {@code kept} never starts, and costs nothing. */
     SteadyClock(Env env, boolean kept) {
         this.kept = kept;
         this.env = env;
+        wallLeadMicros = wallLeadMicros();
     }
 
     SteadyTime now() {
         return run == 0 ? SteadyTime.NONE : new SteadyTime(run, env.nanos() / 1_000 + offsetMicros);
     }
 
+    /** How often it has been set. A reading from before a setting may be far behind. */
+    int settings() {
+        return settings;
+    }
+
+    private long wallLeadMicros() {
+        return env.micros() - env.nanos() / 1_000;
+    }
+
+    /**
+     * Whether an entry may bear its time. A wall clock that leaps has been set, or has woken from a suspension in which this
+     * clock stood still. Only the other members can say which. Called at each tick too, so that drift makes no leap.
+     */
+    boolean settled() {
+        if (!kept) {
+            return true;
+        }
+        long now = env.nanos();
+        long before = wallLeadMicros;
+        wallLeadMicros = wallLeadMicros();
+        if (wallLeadMicros - before > BEHIND_MICROS) {
+            leaptNanos = now;
+            waitsUntilNanos = now + LONGEST_DOUBT_NANOS;
+            answeredSinceLeap.clear();
+        }
+        if (leaptNanos != null && (now - waitsUntilNanos > 0 || answeredSinceLeap.containsAll(asked.keySet()))) {
+            leaptNanos = null;
+        }
+        return leaptNanos == null;
+    }
+
     /** As its member takes office. A run starts at the wall clock's time, so that entries can give the difference. */
     void lead(long term) {
-        long wallOffset = env.micros() - env.nanos() / 1_000;
         if (kept && run == 0) {
             run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
-            offsetMicros = wallOffset;
+            offsetMicros = wallLeadMicros();
         }
+        shedDoubt();
+    }
+
+    private void shedDoubt() {
+        long wallOffset = wallLeadMicros();
         // It may be ahead of the last leader's by its doubt, and would then end commands early. The wall clock is
         // exact, unless it has been set since the run began.
         long leastOffset = offsetMicros - Math.ceilDiv(doubtNanos, 1_000);
@@ -63,7 +113,8 @@ final class SteadyClock {
         }
         Asking last = asked.get(member);
         long now = env.nanos();
-        if (run != 0 && last != null && last.term == term && now - last.nanos < RENEWAL_NANOS) {
+        boolean due = run == 0 || (leaptNanos != null && !answeredSinceLeap.contains(member));
+        if (!due && last != null && last.term == term && now - last.nanos < RENEWAL_NANOS) {
             return null;
         }
         asked.put(member, new Asking(term, now));
@@ -74,9 +125,13 @@ final class SteadyClock {
         return new GroupFrame.Time(question.nanos(), now(), doubtNanos);
     }
 
-    /** It takes the latest time that the answer allows, and notes the doubt. A leader's clock never goes back. */
-    void heard(GroupFrame.Time answer, boolean leads) {
+    /** A follower takes the latest time that the answer allows, and notes the doubt. A leader's clock never goes back. */
+    void heard(String member, GroupFrame.Time answer, boolean leads) {
         long now = env.nanos();
+        if (leaptNanos != null && answer.askedNanos() - leaptNanos >= 0) {
+            waitsUntilNanos = answeredSinceLeap.isEmpty() ? now + PATIENCE_NANOS : waitsUntilNanos;
+            answeredSinceLeap.add(member);
+        }
         long roundTrip = now - answer.askedNanos();
         SteadyTime theirs = answer.time();
         if (roundTrip < 0 || theirs.run() == 0 || theirs.run() < run) {
@@ -93,6 +148,10 @@ final class SteadyClock {
             offsetMicros = theirs.micros() - answer.askedNanos() / 1_000;
             learntNanos = now;
             doubtNanos = doubt;
+            settings++;
+            if (leads) {
+                shedDoubt();
+            }
         }
     }
 }

@@ -36,11 +36,13 @@ class BatchesTest {
     void aRecordAfterAPauseDoesNotTakeTheTimeOfOneBeforeIt() {
         ClusterMap map = new ClusterMap("grid", 1, List.of(), List.of(), List.of(), List.of(), 0);
         answers.putAll(Map.of("env", answering(Env.class), "levels", new Levels(Release.CURRENT)));
-        answers.putAll(Map.of("tuning", Tuning.DEFAULT, "topology", new Topology(map), "steady", SteadyTime.NONE));
+        answers.putAll(Map.of("tuning", Tuning.DEFAULT, "topology", new Topology(map)));
         Home home = new Home(Offline.context(1, SpillDisk.NONE));
         GroupState state = new GroupState(home);
+        answers.putAll(Map.of("micros", 0L, "nanos", 0L));
+        SteadyClock clock = new SteadyClock(answering(Env.class), false);
         Batches<HomeRecord> batches =
-                new Batches<HomeRecord>(answering(GroupContext.class), home, state, new CutNumber(state));
+                new Batches<HomeRecord>(answering(GroupContext.class), home, state, new CutNumber(state), clock);
 
         assertThat(stampAt(batches, 1_000)).isEqualTo(1_000);
         assertThat(stampAt(batches, 2_000)).isEqualTo(1_000);

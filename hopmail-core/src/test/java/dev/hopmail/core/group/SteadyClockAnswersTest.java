@@ -60,7 +60,7 @@ class SteadyClockAnswersTest {
         GroupFrame.AskTime question = Objects.requireNonNull(asker.clock.question("other", ++term));
         leader.nanos += secondsOnTheWayThere * SECOND;
         follower.nanos += secondsOnTheWayThere * SECOND;
-        asker.clock.heard(other.clock.answer(question), asker.equals(leader));
+        asker.clock.heard("other", other.clock.answer(question), asker.equals(leader));
     }
 
     @Test
@@ -94,5 +94,15 @@ class SteadyClockAnswersTest {
         ask(leader, follower, 0);
 
         assertThat(leader.clock.now().micros()).isEqualTo(60_000_000);
+    }
+
+    @Test
+    void aLateAnswerDoesNotPutAWokenLeaderAhead() {
+        ask(follower, leader, 0);
+        follower.nanos += 60 * SECOND;
+
+        ask(leader, follower, 10);
+
+        assertThat(leader.clock.now()).isEqualTo(follower.clock.now());
     }
 }

@@ -67,19 +67,17 @@ class KnownCommandIssuesTest {
     }
 
     @KnownIssue
-    void aSuspensionOfEveryMachineStretchesNoDurationAtAHostWhoseClockIsSlow() {
-        grid.cluster.host("host-5").machine().skewClock(-120_000_000);
+    void aSuspensionOfEveryMachineStretchesNoDurationAtAHostWhoseClockMissedIt() {
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> {
-            turn.hop("host-5");
-            turn.effect(Effect.at("host-5", GATEWAY, "breaker", "close").within(Duration.ofSeconds(30)));
-        });
+        grid.run(turn ->
+                turn.effect(Effect.at("host-1", GATEWAY, "breaker", "close").within(Duration.ofSeconds(30))));
         grid.runSeconds(5);
         assertThat(grid.attempts).isNotEmpty();
         grid.cluster
                 .machines()
                 .forEach(machine -> Objects.requireNonNull(machine.process()).suspend(60 * World.SECOND));
         grid.runSeconds(59);
+        grid.cluster.host("host-1").machine().skewClock(-60_000_000);
         grid.failure = null;
         grid.runSeconds(40);
 
@@ -88,7 +86,7 @@ class KnownCommandIssuesTest {
     }
 
     @KnownIssue
-    void aLeaderThatWakesFromASuspensionMakesNoNewCommandOld() {
+    void aLeaderWhoseClocksBothStoodStillMakesNoNewCommandOld() {
         SimMachine leader = grid.cluster
                 .leadingServer(grid.inspect().location().depot())
                 .orElseThrow()
@@ -101,6 +99,7 @@ class KnownCommandIssuesTest {
         grid.run(turn -> turn.setTimer("close", Duration.ofSeconds(30)));
         grid.runSeconds(1);
         Objects.requireNonNull(leader.process()).suspend(60 * World.SECOND);
+        leader.skewClock(-60_000_000);
         grid.cluster
                 .machines()
                 .forEach(machine -> Objects.requireNonNull(machine.process()).pause(60 * World.SECOND));

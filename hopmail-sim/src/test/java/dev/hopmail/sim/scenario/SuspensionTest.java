@@ -1,0 +1,86 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.api.Outcome.Status.EXPIRED;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Effect;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A suspension stops a machine's monotonic clock. It must neither shorten a command's duration nor stretch it. */
+class SuspensionTest {
+    private static final long MINUTE = 60 * World.SECOND;
+
+    private Substations grid = new Substations(1, 2);
+
+    private static SimProcess on(SimMachine machine) {
+        return Objects.requireNonNull(machine.process());
+    }
+
+    private static Effect close(String host, String device, int seconds) {
+        return Effect.at(host, GATEWAY, device, "close").within(Duration.ofSeconds(seconds));
+    }
+
+    private Stream<SimMachine> leaderFirst() {
+        SimMachine leader = grid.cluster
+                .leadingServer(grid.inspect().location().depot())
+                .orElseThrow()
+                .machine();
+        Stream<SimMachine> all = grid.cluster.servers().stream().map(SimServer::machine);
+        return Stream.concat(Stream.of(leader), all).distinct();
+    }
+
+    /** All else is paused meanwhile, so that the leader stays in office. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "3, 1", "1, 2", "2, 2", "3, 2"})
+    void aLeaderThatWakesMakesNoNewCommandOldAndNoOldOneYoung(int seed, int sleepers) {
+        grid = new Substations(seed, 2);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.on("timer", turn -> turn.effect(close("host-1", "new", 40)));
+        grid.run(turn -> {
+            turn.effect(close("host-1", "old", 50));
+            turn.setTimer("close", Duration.ofSeconds(30));
+        });
+        grid.runSeconds(1);
+        leaderFirst().limit(sleepers).forEach(machine -> on(machine).suspend(MINUTE));
+        grid.cluster.machines().forEach(machine -> on(machine).pause(MINUTE));
+        grid.runSeconds(65);
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        grid.runSeconds(10);
+        grid.failure = null;
+        grid.runSeconds(20);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-120, 0, 120})
+    void aSuspensionOfEveryMachineStretchesNoDurationWhateverTheNextHostsClockShows(int skewSeconds) {
+        grid.cluster.host("host-5").machine().skewClock(skewSeconds * 1_000_000L);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> {
+            turn.hop("host-5");
+            turn.effect(close("host-5", "breaker", 30));
+        });
+        grid.runSeconds(5);
+        assertThat(grid.attempts).isNotEmpty();
+        grid.cluster.machines().forEach(machine -> on(machine).suspend(MINUTE));
+        grid.runSeconds(59);
+        grid.failure = null;
+        grid.runSeconds(40);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        assertThat(grid.operated).isEmpty();
+    }
+}
