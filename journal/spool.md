@@ -30,3 +30,20 @@ A second reader found four losses that gave no gap or took sound events with the
 A crash between the sync and the acknowledgment makes the device repeat an event, which would get a new number. `appendOnce` compares time and content with the last 1,024. The first choice, 256, was too few: an IEC 104 station repeats up to 12 frames of 22 events. Those digests count only once their events are synced, or a repeat could be left out for an event that the crash had lost.
 
 A backlog goes 2 KiB at a time, for the reason in [thin lines](thin-lines.md). That bounds a host to about 20 small events for each round trip and commit.
+
+## Images and read-only disks
+
+Two losses still gave no gap: a whole disk that went back to an image, and events that a read-only disk refused before a restart. The disk shows neither.
+
+Nor can the cluster. Let a host be cut off and stop. In one run it stays off for a day. In another it is imaged, runs, acknowledges events, and is put back. Its disk, its clock and the cluster are then the same in both, so a rule that always reports the second also reports the first.
+
+| Option | Verdict |
+|---|---|
+| Each boot names the last position of the one before, and the depot compares | It finds an image only if later events had been forwarded, and those are not the ones that are lost |
+| A gap at every start | Sound, but each upgrade and each crash of the process would bring one |
+| **A note in the machine's memory, as servers have** | Chosen (`spool/QueueNote`). With the note, a start knows whether anything is missing. Without it, the agent gets a gap |
+
+So each reboot now gives a gap. It raises no alert, or a power cut would raise one for every device, and operators would learn to ignore them. The price is that an image and a reboot are reported only to the agent.
+A note costs one small write and a rename in `/dev/shm` for each sync.
+
+A queue that is on neither the disk nor the note is new, as far as its host can know. Its first notice is delivered only to an agent that has had that source, or every agent's first message would be a gap.

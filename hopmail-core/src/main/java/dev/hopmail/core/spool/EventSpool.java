@@ -96,8 +96,10 @@ public final class EventSpool {
                             .put(file, bytes);
                 }
             });
+            Map<String, String> notes = context.disk().notes();
+            notes.keySet().forEach(id -> byQueue.putIfAbsent(id, Map.of()));
             byQueue.keySet().forEach(id -> queues.computeIfAbsent(id, _ -> new SpoolQueue(id, context)));
-            queues.forEach((id, queue) -> queue.load(byQueue.getOrDefault(id, Map.of())));
+            queues.forEach((id, queue) -> queue.load(byQueue.getOrDefault(id, Map.of()), notes.get(id)));
         }
         List<Offer> waited = early;
         early = null;
@@ -160,7 +162,7 @@ public final class EventSpool {
             queue = new SpoolQueue(id, context);
             queues.put(id, queue);
             if (unreadable == null) {
-                queue.load(Map.of());
+                queue.load(Map.of(), null);
             }
         }
         if (unreadable != null) {

@@ -133,17 +133,21 @@ final class QueueFiles {
         return disk.read(file, 0).exceptionally(_ -> new byte[0]);
     }
 
+    /** The sound ones of that segment, if it exists. */
+    CompletableFuture<List<SpooledEvent>> recordsOf(String file) {
+        return readOrEmpty(file)
+                .thenApply(
+                        bytes -> Blocks.scan(file, bytes, SpooledEvent::decode).items());
+    }
+
     /** Reads back through the segments for the latest unique events. */
     private CompletableFuture<?> recall(List<Segment> unread, int eventsSeen) {
         if (unread.isEmpty() || recent.size() >= RECENT || eventsSeen >= 4 * RECENT) {
             return DONE;
         }
-        String file = unread.removeLast().file;
-        return readOrEmpty(file)
+        return recordsOf(unread.removeLast().file)
                 .thenComposeAsync(
-                        bytes -> {
-                            List<SpooledEvent> events = Blocks.scan(file, bytes, SpooledEvent::decode)
-                                    .items();
+                        events -> {
                             events.forEach(event -> name = event.name());
                             recallEarlier(digestsOf(events));
                             recentSaved = recent.isEmpty();

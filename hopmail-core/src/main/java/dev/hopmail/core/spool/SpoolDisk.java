@@ -27,6 +27,12 @@ public interface SpoolDisk {
 
     CompletableFuture<?> delete(String file);
 
+    /** By queue, the notes that are left in its machine's memory. A reboot loses them, and no image of the disk has them. */
+    Map<String, String> notes();
+
+    /** At once, and without the disk. If that fails, the queue has no note. */
+    void note(String queue, String text);
+
     /** Keeps an event that can never be delivered, for an operator. */
     CompletableFuture<?> keepDeadLetter(String source, String epoch, SourceRecord event, Receipt receipt);
 }

@@ -73,7 +73,7 @@ final class SpoolForwarder {
                 return;
             } else {
                 readBytes = 0;
-                queue.grow(-oldest.bytes);
+                queue.forwarded(oldest);
                 // One that stays is sent again after a restart, which does no harm.
                 var _ = files.deleteOldest();
             }
@@ -171,8 +171,7 @@ final class SpoolForwarder {
                 .boot(bootOf(event))
                 .counting(0)
                 .retrying((record, failure) -> {
-                    // An agent that does not exist has missed nothing, and the next event may be what creates it.
-                    boolean needless = event.isNotice() && failure.problem() == Problem.UNKNOWN_AGENT;
+                    boolean needless = isNeedless(event, failure);
                     if (!needless) {
                         context.warn(
                                 "spooled " + failure.problem(),
@@ -186,11 +185,22 @@ final class SpoolForwarder {
         return event.createAs().isEmpty() ? source : source.creating(event.createAs());
     }
 
+    /**
+     * An agent that does not exist has missed nothing, and the next event may be what creates it. A device may have gone to
+     * another host long before a reboot.
+     */
+    private boolean isNeedless(SpooledEvent event, Receipt failure) {
+        return (event.isNotice() && failure.problem() == Problem.UNKNOWN_AGENT)
+                || (event.kind() == SpooledEvent.Kind.REBOOT
+                        && failure.problem() == Problem.DENIED
+                        && event.equals(unsettled.peek()));
+    }
+
     /** Gives whether the spool may forget that record. */
     private CompletableFuture<Boolean> settle(SpooledEvent event, Receipt receipt) {
         boolean settles = Source.settles(receipt);
         if (event.isNotice() || receipt.acknowledged() || !settles) {
-            return CompletableFuture.completedFuture(settles || receipt.problem() == Problem.UNKNOWN_AGENT);
+            return CompletableFuture.completedFuture(settles || isNeedless(event, receipt));
         }
         String device = event.name().device();
         context.warn("dead " + device, "An event of " + device + " cannot be delivered: " + receipt.detail());

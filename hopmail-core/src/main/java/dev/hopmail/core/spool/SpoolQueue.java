@@ -26,6 +26,8 @@ final class SpoolQueue {
     private static final int SEGMENT_BYTES = 32 << 10;
     private static final String FULL = "its host's spool was full";
     private static final String NEW = "its host's spool is new, so any events in an earlier one are lost";
+    private static final String REBOOTED =
+            "its host has rebooted, and cannot tell whether its disk went back or turned read-only";
 
     /** An event that has no number yet, and who waits for it. */
     record Offer(SpooledEvent event, CompletableFuture<Void> synced) {}
@@ -49,6 +51,7 @@ final class SpoolQueue {
 
     private final SpoolContext context;
     private final QueueFiles files;
+    private final QueueNote note;
     private final SpoolForwarder forwarder;
     private final Queue<Offer> offers = new ArrayDeque<>();
     /** The segment to which this process appends. It never goes on with an earlier one's, whose end may be torn. */
@@ -65,29 +68,33 @@ final class SpoolQueue {
 
     private boolean loaded;
     private boolean retrying;
+    /** Whether a notice has gone from memory since the disk last took a write. */
+    private boolean toldUnwritten;
 
     SpoolQueue(String id, SpoolContext context) {
         this.context = context;
         files = new QueueFiles(id, context.disk(), context.thread());
+        note = new QueueNote(id, context.disk(), files);
         forwarder = new SpoolForwarder(context, files, this);
         boot = context.env().random().nextLong();
     }
 
-    /** Takes the files that earlier processes left, of which there may be none. */
-    void load(Map<String, Long> sizes) {
-        if (sizes.isEmpty()) {
+    /** Takes the files and the note that earlier processes left, of which there may be none. */
+    void load(Map<String, Long> sizes, @Nullable String noted) {
+        if (sizes.isEmpty() && noted == null) {
             loaded = true;
             checkEra();
             flush();
             return;
         }
         var _ = files.load(sizes)
-                .thenAcceptAsync(
-                        complete -> {
-                            doubt = null;
-                            if (!complete) {
+                .thenAcceptBothAsync(
+                        note.load(noted),
+                        (complete, verdict) -> {
+                            doubt = verdict == QueueNote.Verdict.UNKNOWN ? REBOOTED : null;
+                            if (!complete || verdict == QueueNote.Verdict.INCOMPLETE) {
                                 suspect(
-                                        "its host's spool had lost events when the host stopped, lacks a file, or is a copy");
+                                        "its host's spool had lost events when the host stopped, lacks a file, or is an old copy");
                             }
                             files.segments.forEach(segment -> grow(segment.bytes));
                             loaded = true;
@@ -118,12 +125,14 @@ final class SpoolQueue {
     }
 
     private CompletableFuture<?> markIncomplete(String cause) {
+        note.lost();
         return files.markIncomplete()
                 .thenRunAsync(
                         () -> {
-                            // As on a read-only disk. A restart would leave no trace of the loss.
+                            // As on a read-only disk. A reboot would leave no trace of the loss.
                             QueueName name = files.name();
                             if (files.whole() && (lost > 0 || doubt != null) && name != null) {
+                                toldUnwritten = true;
                                 forwarder.sendUnwritten(noticeOf(name, Kind.GAP, 0, cause));
                             }
                         },
@@ -170,7 +179,13 @@ final class SpoolQueue {
         }
     }
 
-    void grow(long more) {
+    /** All of its oldest segment is settled. */
+    void forwarded(Segment oldest) {
+        note.forwarded(oldest.file);
+        grow(-oldest.bytes);
+    }
+
+    private void grow(long more) {
         bytes += more;
         context.usage().bytes += more;
     }
@@ -202,9 +217,7 @@ final class SpoolQueue {
         }
         Batch batch = new Batch(open == null || open.bytes >= SEGMENT_BYTES ? files.nextSegment() : open);
         if (doubt != null) {
-            batch.doubt = doubt;
-            doubt = null;
-            notice(batch, name, batch.doubt.equals(NEW) ? Kind.DOUBT : Kind.GAP, 0, batch.doubt);
+            noticeDoubt(batch, name, doubt);
         }
         while (!offers.isEmpty() && batch.bytes.size() < SEGMENT_BYTES) {
             take(batch, offers.remove());
@@ -240,6 +253,16 @@ final class SpoolQueue {
         }
     }
 
+    private void noticeDoubt(Batch batch, QueueName name, String cause) {
+        batch.doubt = cause;
+        doubt = null;
+        if (cause.equals(REBOOTED)) {
+            put(batch, noticeOf(name, Kind.REBOOT, 0, cause));
+        } else {
+            notice(batch, name, cause.equals(NEW) ? Kind.DOUBT : Kind.GAP, 0, cause);
+        }
+    }
+
     private void noticeLoss(Batch batch, QueueName name) {
         if (lost > 0) {
             notice(batch, name, Kind.GAP, lost, lossCause);
@@ -260,8 +283,9 @@ final class SpoolQueue {
     }
 
     private void put(Batch batch, SpooledEvent event) {
-        batch.records.add(event);
-        batch.bytes.writeBytes(event.numbered(boot, position++).encode(batch.segment.file));
+        SpooledEvent record = event.numbered(boot, position++);
+        batch.records.add(record);
+        batch.bytes.writeBytes(record.encode(batch.segment.file));
     }
 
     private void written(Batch batch, @Nullable Throwable failure) {
@@ -271,11 +295,15 @@ final class SpoolQueue {
                     failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure);
             return;
         }
+        toldUnwritten = false;
         batch.segment.bytes += batch.bytes.size();
         grow(batch.bytes.size());
         files.synced(batch.records);
-        CompletableFuture<?> marked =
-                lost == 0 && doubt == null ? files.markWhole() : CompletableFuture.completedFuture(true);
+        CompletableFuture<?> marked = CompletableFuture.completedFuture(true);
+        if (lost == 0 && doubt == null) {
+            note.synced(batch.segment.file, batch.records.getLast());
+            marked = files.markWhole();
+        }
         var _ = marked.thenRunAsync(
                 () -> {
                     beingWritten = null;
@@ -298,6 +326,11 @@ final class SpoolQueue {
         owe(batch.lost);
         doubt = doubt == null ? batch.doubt : doubt;
         batch.offers.forEach(offer -> lose(offer, "its host's spool could not be written: " + failure.getMessage()));
+        if (batch.doubt != null && !batch.doubt.equals(NEW) && !toldUnwritten) {
+            // The disk may stay read-only for good.
+            toldUnwritten = true;
+            forwarder.sendUnwritten(batch.records.getFirst());
+        }
         forwarder.proceed();
         retryLater();
         if (!offers.isEmpty()) {

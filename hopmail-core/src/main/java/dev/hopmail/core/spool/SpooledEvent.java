@@ -27,7 +27,9 @@ record SpooledEvent(
         /** So many events were lost just before it. */
         GAP,
         /** Events may have been lost, which concerns only an agent that has had any. */
-        DOUBT
+        DOUBT,
+        /** Nothing vouches for the disk, though it shows no loss. Its counter does not jump, so it raises no alert. */
+        REBOOT
     }
 
     SpooledEvent numbered(long inBoot, long at) {
@@ -35,7 +37,7 @@ record SpooledEvent(
     }
 
     boolean isNotice() {
-        return kind == Kind.GAP || kind == Kind.DOUBT;
+        return kind == Kind.GAP || kind == Kind.DOUBT || kind == Kind.REBOOT;
     }
 
     /** Of its time and content. */

@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.RestartEvidence;
+import dev.hopmail.runtime.files.MachineMemory;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,18 +16,14 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,8 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class EvidenceFiles {
     private static final Logger LOG = LoggerFactory.getLogger(EvidenceFiles.class);
-    private static final Path MEMORY = Path.of("/dev/shm");
-    private static final String LINK = "data";
     private static final String OWNER = "owner-";
     private static final Codec<ClockNotes> CLOCKS = Codec.of(ClockNotes.class);
     private static final int BYTES = 5 * Long.BYTES;
@@ -67,56 +62,27 @@ final class EvidenceFiles {
         } catch (IOException e) {
             LOG.info(
                     "Cannot use {}, so a restart of this process will count as one of its machine: {}",
-                    MEMORY,
+                    MachineMemory.ROOT,
                     e.toString());
         }
         folder = found;
     }
 
     private static Path folderFor(Path data, IdentityFile owner, boolean rebooted) throws IOException {
-        if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
-            throw new IOException("it is not a tmpfs");
-        }
-        UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
-        Path all = PrivateFiles.folder(MEMORY.resolve("hopmail-" + user.getName()));
-        if (!Files.getOwner(all, LinkOption.NOFOLLOW_LINKS).equals(user)) {
-            throw new IOException(all + " belongs to another user");
-        }
         // Containers that share this memory may each have a different folder at one path.
         String identity = data + " "
                 + Files.readAttributes(data, BasicFileAttributes.class).fileKey();
         // A restore leaves the folder in its place, with other logs.
-        Path own = all.resolve(
-                hash(owner.era().restored() ? identity + " " + owner.era().number() : identity));
-        String tag = OWNER + hash(owner.owner());
-        for (Path other : Disk.list(all)) {
-            boolean gone = Files.isSymbolicLink(other.resolve(LINK)) && Files.notExists(other.resolve(LINK));
-            // This boot may promise more than its earlier folder has, and after trust-disk no majority would know.
-            boolean superseded = !other.equals(own) && Files.exists(other.resolve(tag));
-            if (gone || superseded) {
-                deleteStray(other);
-            }
-        }
+        Path own = MachineMemory.locate(
+                owner.era().restored() ? identity + " " + owner.era().number() : identity);
+        String tag = OWNER + MachineMemory.hash(owner.owner());
         if (rebooted && Files.exists(own)) {
             PrivateFiles.deleteTree(own);
         }
-        if (Files.notExists(own)) {
-            Files.createSymbolicLink(PrivateFiles.folder(own).resolve(LINK), data);
-        }
+        // This boot may promise more than its earlier folder has, and after trust-disk no majority would know.
+        MachineMemory.claim(own, data, other -> Files.exists(other.resolve(tag)));
         Files.write(own.resolve(tag), new byte[0]);
         return own;
-    }
-
-    private static String hash(String text) {
-        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
-    }
-
-    private static void deleteStray(Path stray) {
-        try {
-            PrivateFiles.deleteTree(stray);
-        } catch (IOException | UncheckedIOException e) {
-            LOG.debug("Cannot delete {}, as when another server is deleting it too", stray, e);
-        }
     }
 
     @Nullable

@@ -42,6 +42,7 @@ final class SpoolFolder implements SpoolDisk {
     private final @Nullable Path folder;
     private final long limitBytes;
     private final DeadEvents deadEvents;
+    private final SpoolNotes notes;
     /** In order, on a thread that ends when it is idle. */
     private final Executor thread = new ThreadPoolExecutor(
             0,
@@ -58,6 +59,7 @@ final class SpoolFolder implements SpoolDisk {
         this.folder = dataFolder == null ? null : dataFolder.resolve("spool");
         this.limitBytes = limitBytes;
         this.deadEvents = deadEvents;
+        this.notes = new SpoolNotes(dataFolder);
     }
 
     @Override
@@ -198,6 +200,16 @@ final class SpoolFolder implements SpoolDisk {
             }
             return in;
         });
+    }
+
+    @Override
+    public Map<String, String> notes() {
+        return notes.all();
+    }
+
+    @Override
+    public void note(String queue, String text) {
+        notes.write(queue, text);
     }
 
     @Override

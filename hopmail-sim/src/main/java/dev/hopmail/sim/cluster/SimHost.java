@@ -92,6 +92,7 @@ public final class SimHost {
     public void loseDisk() {
         commands.wipe();
         spool.wipe();
+        spool.reboot();
         era = Era.NONE;
         boots.clear();
         confirmed.clear();
@@ -183,6 +184,9 @@ public final class SimHost {
     }
 
     void start() {
+        if (!machine.powered()) {
+            spool.reboot();
+        }
         SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()), era);
         List<Long> ended = new ArrayList<>(boots);
         CommandStore store = commands.openIn(process);

@@ -23,6 +23,7 @@ public final class SimSpoolDisk {
 
     private final World world;
     private final Map<String, byte[]> files = new TreeMap<>();
+    private final Map<String, String> notes = new TreeMap<>();
     private final List<SourceRecord> deadLetters = new ArrayList<>();
     private @Nullable Runnable tear;
     private long limitBytes = 512 << 20;
@@ -63,10 +64,24 @@ public final class SimSpoolDisk {
         tear = null;
     }
 
+    /** Its machine's memory is lost. */
+    void reboot() {
+        notes.clear();
+    }
+
     /** Gives what puts a copy of it, as it is now, in its place. That may run only while its host is down. */
     public Runnable copy() {
         Map<String, byte[]> copy = new TreeMap<>(files);
         copy.keySet().removeIf(file -> file.endsWith(SpoolDisk.WHOLE));
+        return puttingBack(copy);
+    }
+
+    /** The same for an image of its whole disk, which nothing tells from the original. */
+    public Runnable image() {
+        return puttingBack(new TreeMap<>(files));
+    }
+
+    private Runnable puttingBack(Map<String, byte[]> copy) {
         return () -> {
             wipe();
             files.putAll(copy);
@@ -229,6 +244,16 @@ public final class SimSpoolDisk {
                         return files.remove(file);
                     },
                     null);
+        }
+
+        @Override
+        public Map<String, String> notes() {
+            return new TreeMap<>(notes);
+        }
+
+        @Override
+        public void note(String queue, String text) {
+            notes.put(queue, text);
         }
 
         @Override

@@ -60,6 +60,9 @@ import java.util.stream.IntStream;
  */
 final class Rig {
     static final String TYPE = "Diarist";
+    /** The diary's line for the notice that a spool gives after each reboot. */
+    static final String REBOOT = "reboot";
+
     static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
 
     private static final long PATIENCE = 60 * World.SECOND;
@@ -348,11 +351,11 @@ final class Rig {
 
         @Override
         public void onMessage(Turn turn, Message message) {
-            write(
-                    turn,
-                    message.is(EventGap.class)
-                            ? "gap " + message.as(EventGap.class).missed()
-                            : message.as(String.class));
+            write(turn, message.is(EventGap.class) ? lineOf(message.as(EventGap.class)) : message.as(String.class));
+        }
+
+        private static String lineOf(EventGap gap) {
+            return gap.cause().contains("rebooted") ? REBOOT : "gap " + gap.missed();
         }
 
         @Override

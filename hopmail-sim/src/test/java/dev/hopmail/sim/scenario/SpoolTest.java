@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,14 +69,27 @@ final class SpoolTest {
     }
 
     private void restart(Runnable meanwhile) {
-        rig.machine(HOST).cutPower();
+        restart(true, meanwhile);
+    }
+
+    private void restart(boolean reboots, Runnable meanwhile) {
+        if (reboots) {
+            rig.machine(HOST).cutPower();
+        } else {
+            rig.machine(HOST).kill();
+        }
         meanwhile.run();
         rig.inlets.remove(HOST);
         rig.cluster.restart(rig.machine(HOST));
         rig.until(() -> rig.inlets.containsKey(HOST));
     }
 
+    /** Without the notices of reboots, so that those excuse no loss which the disk shows. */
     private List<String> delivered() {
+        return everything().stream().filter(line -> !line.equals(Rig.REBOOT)).toList();
+    }
+
+    private List<String> everything() {
         rig.runSeconds(5);
         rig.until(() -> disk.segments().isEmpty());
         return rig.diary("a");
@@ -196,6 +210,75 @@ final class SpoolTest {
         reportAndSync(1);
 
         assertThat(delivered()).containsExactly(event(0), "gap 0", event(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anImageOfTheWholeDiskIsAGap(boolean reboots) {
+        reportAndSync(1);
+        delivered();
+        Runnable mend = cut();
+        reportAndSync(1);
+        Runnable putBack = disk.image();
+        reportAndSync(1);
+        restart(reboots, putBack);
+        mend.run();
+
+        assertThat(everything()).containsExactly(event(0), event(1), reboots ? Rig.REBOOT : "gap 0");
+    }
+
+    @Test
+    void soIsAnImageFromBeforeTheFirstEvent() {
+        Runnable putBack = disk.image();
+        Runnable mend = cut();
+        reportAndSync(1);
+        restart(false, putBack);
+        mend.run();
+
+        assertThat(everything()).containsExactly("gap 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aRestartDoesNotHideWhatAReadOnlyDiskLostDuringACut(boolean reboots, boolean staysReadOnly) {
+        reportAndSync(1);
+        delivered();
+        Runnable mend = cut();
+        disk.readOnly(true);
+        reportAndSync(2);
+        restart(reboots, () -> disk.readOnly(staysReadOnly));
+        mend.run();
+        rig.runSeconds(30);
+
+        assertThat(everything()).containsExactly(event(0), reboots ? Rig.REBOOT : "gap 0");
+    }
+
+    @Test
+    void onlyARebootIsToldOfAndItRaisesNoAlert() {
+        Runnable mend = cut();
+        reportAndSync(1);
+        restart(false, () -> {});
+        mend.run();
+        assertThat(everything()).containsExactly(event(0));
+        restart(false, () -> {});
+        reportAndSync(1);
+        restart(true, () -> {});
+        assertThat(everything()).containsExactly(event(0), event(1), Rig.REBOOT);
+        restart(false, () -> {});
+
+        assertThat(everything()).containsExactly(event(0), event(1), Rig.REBOOT);
+        assertThat(SourceTest.alertsOfLeaders(rig)).isEmpty();
+    }
+
+    @Test
+    void aRebootsNoticeDoesNotWaitForADeviceThatHasGoneToAnotherHost() {
+        reportAndSync(1);
+        delivered();
+        new RosterDesk(rig).ask(new RosterRequest.AssignDevices("host-2", List.of("rtu"), true));
+        restart(() -> {});
+
+        assertThat(everything()).containsExactly(event(0));
+        assertThat(SourceTest.alertsOfLeaders(rig)).isEmpty();
     }
 
     @Test
