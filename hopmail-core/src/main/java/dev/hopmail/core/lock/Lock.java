@@ -109,6 +109,10 @@ public record Lock(
             repeatsAmong(shown).forEach(others::remove);
             shown.remove(others.getFirst());
         }
+        Invariant.atMost(
+                "a lock that withholds another command forgets no repeat",
+                repeatsAmong(withheld).size(),
+                repeatsAmong(shown).size());
         return new Lock(target, lostKnown, lostCount, lost, withheldCount + 1, List.copyOf(shown), except);
     }
 

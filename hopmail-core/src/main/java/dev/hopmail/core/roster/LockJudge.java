@@ -8,6 +8,7 @@ import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.lock.Presence;
 import dev.hopmail.core.lock.Proof;
 import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.core.roster.state.DeviceLocks;
 import dev.hopmail.core.roster.state.LockRecord;
@@ -79,8 +80,16 @@ final class LockJudge {
                 .filter(connector -> !connector.isEmpty())
                 .toList());
         Proof proof = proof(losses);
-        records.add(new LockRecord.Judged(host, locksFor(losses.asLocks(), proof != null), proof));
+        List<Lock> verdict = locksFor(losses.asLocks(), proof != null);
+        Invariant.check(
+                lostCount(verdict) == lostCount(losses.locks()),
+                "each command that a host reports lost is under a lock");
+        records.add(new LockRecord.Judged(host, verdict, proof));
         return true;
+    }
+
+    private static long lostCount(List<Lock> some) {
+        return some.stream().mapToLong(Lock::lostCount).sum();
     }
 
     private @Nullable Proof proof(Losses losses) {

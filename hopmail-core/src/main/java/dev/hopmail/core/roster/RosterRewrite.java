@@ -7,6 +7,7 @@ import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.state.DeviceLocks;
 import dev.hopmail.core.roster.state.LockRecord;
 import dev.hopmail.core.roster.state.RosterChunks;
@@ -58,6 +59,9 @@ public final class RosterRewrite {
         // counted it.
         state.holds.past.clear();
         state.apply(state.holds.pass(era << ERA_SHIFT), 0);
+        Invariant.check(state.holds.book.active().get(Hold.RESTORE) != null, "a restore stops all switching");
+        Invariant.check(
+                later.holds().stream().noneMatch(state.holds.book::lacks), "a restore forgets no hold that is known");
     }
 
     /**
@@ -85,6 +89,7 @@ public final class RosterRewrite {
         LockDesk.bequests(state, map.revoked(), _ -> true).forEach(lock -> state.apply(lock, 0));
         state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);
         state.apply(new RosterRecord.Audited(audit), 0);
+        Invariant.check(state.tokens.isEmpty(), "no join token outlasts a restore");
         state.met.clear();
         state.owed.clear();
         return state.asRecords().stream()
