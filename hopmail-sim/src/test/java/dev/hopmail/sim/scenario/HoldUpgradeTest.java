@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -11,8 +12,10 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.util.List;
@@ -59,6 +62,30 @@ class HoldUpgradeTest extends HeldGrid {
         grid.runSeconds(1);
 
         assertThatThrownBy(backup::restore).hasMessageContainingAll("tie", "--drop-limits", "Nothing has changed");
+    }
+
+    @Test
+    void whenAskedItDropsThemAndAHoldStandsInTheirStead() {
+        Backup backup = new Backup(grid.cluster);
+        finalise();
+        change(new RosterRequest.RequireApproval(List.of("tie", "tap"), true));
+        HoldStatus held = hold(TIE);
+
+        Plan plan = new SimRestore(grid.cluster).droppingLimits().run(backup.remains());
+        Backup.tellClients(grid.cluster, plan);
+        settle();
+        finalise();
+        order(turn -> turn.effect(Effect.at("host-1", Substations.GATEWAY, "tap", "raise")));
+
+        assertThat(plan.map().rules().limitsCommands()).isFalse();
+        assertThat(grid.operated).containsExactly("raise@host-1");
+        assertStopped(closeAt("host-1"), held.hold().id());
+
+        change(new RosterRequest.RequireApproval(List.of("tie"), true));
+        release(held);
+        order(turn -> turn.effect(close("host-1")));
+        assertThat(grid.await(grid.client.approvals()).requests()).hasSize(1);
+        assertThat(grid.operated).hasSize(1);
     }
 
     @Test
