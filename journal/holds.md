@@ -33,6 +33,25 @@ Two ways round a hold were found on paper, and each has a test and a mutant:
 
 Every depot has every hold, and a hold on a device's name goes to every host. Sending it only to the device's host would have rested on the register, which a shared connector ignores and which may lag a rewiring. The price is the limit of 2,000 holds.
 
+## A depot that missed a hold
+
+A depot is cut off, and a hold is placed and released meanwhile. The depot then gets its hosts back, but not the roster, and sends a command that the hold covered. That is left as it is.
+
+Take a second run, with the same cut and no hold. The depot gets the same frames in both, so it must do the same in both.
+
+| Option | Why not |
+|---|---|
+| Send no waiting command until the roster has answered | Every retry and every queued command in the fleet would stop whenever the roster has no majority, though no hold may ever have been placed. A faulted feeder is most likely during just such an outage |
+| Refuse to release a hold until every depot has had it | One dead depot would keep an emergency stop on the whole fleet. And the depot that lacks the hold would send the command all the same |
+| Ask the other depots too | It shortens the list of cuts that do it, but a depot that is cut off is usually cut off from all |
+
+So the depot asks the roster and waits for a second. The hold was pending at those hosts throughout, so nobody was told that they were safe.
+
+## A shared connector that the recording host lacks
+
+Such a host binds the command as a local one, so its depot judged it only by the place of that host. A type with a grant for one region could then use a shared connector. A command could also outwait a hold on its device at another host.
+Only the host that sends the command knows what its connector is. So each release now says why the command is to be refused if its connector is shared (`OffLimits.refusalIfShared`). Refusing every such command would have broken programs of 0.6.0 that have neither grants nor holds.
+
 ## The restore's stop and its locks
 
 A lock ends each repeat of a lost command as unknown, and counts it. If the depot refused commands under the restore's stop, agents would hear "refused" for work that had acted, and no lock would ever balance. So the depot leaves that one hold to the host, whose gate asks the locks first.

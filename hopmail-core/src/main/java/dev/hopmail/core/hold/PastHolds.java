@@ -16,7 +16,7 @@ public final class PastHolds {
 
     public record Past(long version, Hold hold) {
         public String label() {
-            return hold.label() + ", which was released while the command waited";
+            return hold.label() + ", which may have been in force while the command waited";
         }
 
         private long footprint() {

@@ -127,7 +127,8 @@ final class Interlock {
 
     /** Gives the verdict on the host's thread, perhaps at once. */
     void judge(CommandNote command, DepotFrame.Perform order, Consumer<Verdict> then) {
-        Waiting entry = new Waiting(++serials, command, order.cut(), order.refusal(), then);
+        String refusal = command.shared() && order.refusal().isEmpty() ? order.refusalIfShared() : order.refusal();
+        Waiting entry = new Waiting(++serials, command, order.cut(), refusal, then);
         Clearance known = clearance();
         if (neverWentBack || (known != null && known.allows(command))) {
             send(entry);

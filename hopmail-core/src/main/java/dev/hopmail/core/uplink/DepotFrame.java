@@ -189,6 +189,7 @@ public sealed interface DepotFrame extends Frame {
      * @param holder of a recall: no other process than the one that is asked can have been given the attempt
      * @param within null if its deadline is an instant
      * @param refusal unless it is empty, the host's gate refuses the command with it once the locks have judged it
+     * @param refusalIfShared the same, but only if its connector is a shared one
      */
     @Tag(89)
     record Perform(
@@ -204,7 +205,8 @@ public sealed interface DepotFrame extends Frame {
             long cut,
             @Since(HOLDER_LEVEL) boolean holder,
             @Since(8) Action.@Nullable Within within,
-            @Since(8) String refusal)
+            @Since(8) String refusal,
+            @Since(8) String refusalIfShared)
             implements DepotFrame {
         public static final int HOLDER_LEVEL = 7;
         public static final long UNTIMED = -1;

@@ -421,4 +421,37 @@ class HoldLoopholesTest extends HeldGrid {
 
         assertStopped(closeAt(farHost()), held.hold().id());
     }
+
+    @Test
+    void norThroughAConnectorThatTheRecordingHostLacks() {
+        grid.shared = true;
+        Runnable mend = drop(frame -> frame instanceof ParcelFrame);
+        order(turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.at("host-5", Substations.RARE, "tie", "close"));
+        });
+        HoldStatus held = hold(new HoldScope("", "host-1", "tie"));
+        release(held);
+        mend.run();
+        grid.runSeconds(20);
+
+        assertThat(grid.operated).isEmpty();
+        assertStopped(grid.outcomes.iterator().next(), held.hold().id());
+    }
+
+    @KnownIssue
+    void aDepotThatMissedAHoldSendsNothingStaleThoughItCannotReachTheRoster() {
+        grid.failure = new IllegalStateException("the gateway is down");
+        order(turn -> turn.effect(close("host-1")));
+        var _ = drop(frame -> frame instanceof HoldFrame);
+        HoldRequest.Place place = new HoldRequest.Place("permit", TIE, "Ana", "work");
+        grid.await(grid.client.call(ClusterMap.ROSTER, place));
+        grid.await(grid.client.call(ClusterMap.ROSTER, new HoldRequest.Release(place.id())));
+
+        grid.failure = null;
+        grid.runSeconds(70);
+
+        assertThat(grid.outcomes).hasSize(1);
+        ExpectedFailure.rightBehaviour(() -> assertThat(grid.operated).isEmpty());
+    }
 }

@@ -222,6 +222,23 @@ class RightsTest extends GrantedGrid {
     }
 
     @Test
+    void norOneThatOnlyItsCommandsHostKnowsToBeShared() {
+        grid.shared = true;
+        grant("type:Crew", "command", grid.cluster.topology().regionOfHost("host-5"), "");
+
+        order(turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.at("host-5", Substations.RARE, "tie", "close"));
+        });
+
+        assertThat(grid.attempts).isEmpty();
+        assertThat(grid.outcomes)
+                .singleElement()
+                .matches(end ->
+                        end.status() == Outcome.Status.REFUSED && end.detail().contains("any region"));
+    }
+
+    @Test
     void aNewLimitEndsTheCommandsThatWait() {
         grid.failure = AttemptException.notSent("no connection");
         order(turn -> turn.effect(close("host-1").withoutDeadline()));

@@ -497,7 +497,8 @@ public final class EffectDispatcher implements Reviewer {
                         context.appliedCut(),
                         recall && asksHolder(agent, effect),
                         effect.within(),
-                        offLimits.refusalAtGate(effect)));
+                        offLimits.refusalAtGate(effect),
+                        offLimits.refusalIfShared(agent, effect)));
     }
 
     private boolean asksHolder(Resident agent, Effects.Pending effect) {

@@ -87,18 +87,31 @@ public final class OffLimits {
     /** Why the command gets no further attempt, or null. */
     @Nullable
     String why(Resident agent, Effects.Pending effect) {
+        return why(agent, effect, false);
+    }
+
+    /**
+     * Why the host's gate is to refuse a command if its connector is shared, or empty. The host that recorded it may have
+     * lacked that connector, and bound it as a local one.
+     */
+    String refusalIfShared(Resident agent, Effects.Pending effect) {
+        String why = Binding.hostOf(agent, effect).isEmpty() ? null : why(agent, effect, true);
+        return why == null ? "" : why;
+    }
+
+    private @Nullable String why(Resident agent, Effects.Pending effect, boolean asIfShared) {
         if (effect.act().read() || !(any() || holds.past.anyAfter(effect.book()))) {
             return null;
         }
-        Hold hold = holdOn(agent, effect);
+        String host = asIfShared ? "" : Binding.hostOf(agent, effect);
+        Hold hold = holdOn(agent, effect, host);
         if (hold != null) {
             return "stopped by " + hold.label();
         }
-        String outwaited = outwaited(agent, effect);
+        String outwaited = outwaited(agent, effect, host);
         if (outwaited != null) {
             return outwaited;
         }
-        String host = Binding.hostOf(agent, effect);
         String region = context.topology().regionOfHost(host);
         if (!policy().mayCommand(agent.type, agent.name, region)) {
             return "its agent's type " + agent.type + " has no grant to command "
@@ -121,14 +134,14 @@ public final class OffLimits {
     }
 
     /** A hold does not meet a command whose agent is between depots, or whose depot hears of it only after its release. */
-    private @Nullable String outwaited(Resident agent, Effects.Pending effect) {
+    private @Nullable String outwaited(Resident agent, Effects.Pending effect, String bound) {
         if (holds.past.forgotAnyAfter(effect.book())) {
             return "over " + PastHolds.MOST + " holds were released while it waited, and one may have covered it";
         }
         return holds.past.after(effect.book()).stream()
                 .filter(past -> !past.hold().id().equals(Hold.RESTORE)
                         && past.hold().scope().coversDevice(effect.act().device())
-                        && coversPlace(past.hold().scope(), agent, effect))
+                        && coversPlace(past.hold().scope(), agent, bound))
                 .findFirst()
                 .map(past -> "stopped by " + past.label())
                 .orElse(null);
@@ -148,6 +161,10 @@ public final class OffLimits {
     /** A restore's stop is left to the host, where a lock must first withhold and count the repeats of lost commands. */
     @Nullable
     Hold holdOn(Resident agent, Effects.Pending effect) {
+        return holdOn(agent, effect, Binding.hostOf(agent, effect));
+    }
+
+    private @Nullable Hold holdOn(Resident agent, Effects.Pending effect, String bound) {
         if (holds.book.active().isEmpty() || effect.act().read()) {
             return null;
         }
@@ -155,14 +172,13 @@ public final class OffLimits {
                 .active()
                 .on(effect.act().device())
                 .filter(hold ->
-                        coversPlace(hold.scope(), agent, effect) && !hold.id().equals(Hold.RESTORE))
+                        coversPlace(hold.scope(), agent, bound) && !hold.id().equals(Hold.RESTORE))
                 .findFirst()
                 .orElse(null);
     }
 
     /** A shared connector has the same device at every host, so it is held wherever its hold says that it is. */
-    private boolean coversPlace(HoldScope scope, Resident agent, Effects.Pending effect) {
-        String bound = Binding.hostOf(agent, effect);
+    private boolean coversPlace(HoldScope scope, Resident agent, String bound) {
         String host = bound.isEmpty() ? agent.host : bound;
         return scope.coversHost(context.topology().regionOfHost(host), host)
                 || (bound.isEmpty() && !scope.device().isEmpty());
