@@ -97,7 +97,9 @@ public final class EventSpool {
                 }
             });
             Map<String, String> notes = context.disk().notes();
-            notes.keySet().forEach(id -> byQueue.putIfAbsent(id, Map.of()));
+            notes.entrySet().stream()
+                    .filter(note -> !QueueNote.saysAllIsForwarded(note.getValue()))
+                    .forEach(note -> byQueue.putIfAbsent(note.getKey(), Map.of()));
             byQueue.keySet().forEach(id -> queues.computeIfAbsent(id, _ -> new SpoolQueue(id, context)));
             queues.forEach((id, queue) -> queue.load(byQueue.getOrDefault(id, Map.of()), notes.get(id)));
         }

@@ -35,6 +35,11 @@ final class QueueNote {
         this.files = files;
     }
 
+    /** Such a note alone keeps no queue, so deleting a spool's idle files frees their places. */
+    static boolean saysAllIsForwarded(String text) {
+        return text.endsWith(SEPARATOR);
+    }
+
     /** Takes an earlier process's note, if there is one. */
     CompletableFuture<Verdict> load(@Nullable String text) {
         List<String> parts = text == null ? List.of() : List.of(text.split(SEPARATOR, -1));
