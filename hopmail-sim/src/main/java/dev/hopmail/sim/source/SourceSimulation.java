@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed in which two bridges read one topic at once under one name, and two hosts read one device's buffer, while agents are
@@ -128,11 +129,16 @@ public final class SourceSimulation {
             long backedUpAt = stormyAt.exceptionally(_ -> calmAt).getNow(calmAt);
             world.runFor(3 * World.SECOND);
             cluster.administrator().suspend();
+            List<@Nullable SimProcess> lives = serverLives(cluster);
             try {
                 restore(cluster, upgrade, store, backedUpAt);
             } catch (HopmailException refusal) {
-                // An order that was still on its way has added a server. The refusal says to run it again.
-                if (!String.valueOf(refusal.getMessage()).contains("has been added since the restore began")) {
+                // An order that was still on its way has added a server, or the upgrade has restarted one. The refusal
+                // says to run it again.
+                String why = String.valueOf(refusal.getMessage());
+                boolean restarted = why.contains("has been restarted")
+                        && !serverLives(cluster).equals(lives);
+                if (!restarted && !why.contains("has been added since the restore began")) {
                     throw refusal;
                 }
                 restore(cluster, upgrade, store, backedUpAt);
@@ -144,6 +150,12 @@ public final class SourceSimulation {
         world.runFor(3 * World.SECOND);
         producing = false;
         check(cluster);
+    }
+
+    private static List<@Nullable SimProcess> serverLives(SimCluster cluster) {
+        return cluster.servers().stream()
+                .<@Nullable SimProcess>map(server -> server.machine().process())
+                .toList();
     }
 
     private static void restore(SimCluster cluster, RollingUpgrade upgrade, MemoryStore store, long backedUpAt) {
