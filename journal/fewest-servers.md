@@ -16,3 +16,7 @@ A message cost servers 67 µs and 1.53 segments, against the grid's 161 and 3.33
 The tail had the grid's cause. Two thirds of the late messages lost their time at three servers, whose leaders' threads waited for a core 27 to 35% of the time. Five free servers were too few to choose from.
 
 Twice the planner copied a depot that was behind to a free server. That took 13 s once, and over 15 s the other time, when its leader stopped waiting and left it on a server that led another. A leader now waits for 40 s.
+
+## The question of 120 servers
+
+Does the whole grid hold on 120 servers, with 85 depots? Each leader then has 235 hosts and 11,800 messages a second, against 143 and 7,100 on 200 servers, but fewer peers. No smaller cluster has that mesh at that load.

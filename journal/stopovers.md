@@ -42,4 +42,9 @@ So two depots on a fit server do far less harm than one on a starved server. The
 
 A leader counts as starved at 40%, which is 1.6 cores, or at 30% if its depot is behind. At 25% two moves in three would be for nothing.
 
+## On real machines
+
+The next run of the grid had much quieter machines, so its calm p99.9 of 326 ms against 6,468 is mostly theirs. What it does show is the time to get away. In the five cases that were read, the old leader ended 2.7 to 3.7 s after the planner's decision,
+where copies from starved leaders had taken 9 to 35 s. A whole stopover took 9 s until the newcomer was made first.
+
 A wrong guess: the first version asked the heir to be as sound as for any other move. In the simulator the heirs follow five depots each and seemed slow, so a depot passed over an idle heir for a server that led another.

@@ -184,8 +184,54 @@ The last were last because a depot needed 20 to 50 s to [leave a starved leader]
 1. Do [stopovers](stopovers.md) shorten the tail? The simulator has no model of what a second depot costs a real machine, nor of how withheld time comes and goes.
 2. Do clients now reach their agents within seconds of a blackout?
 
+## The fourth table
+
+On `2d749eae`, once. All five checks held for 300 million messages, at 1,000,102 a second. **These machines were the quietest of the four tables:** a server had 0.26 of a core withheld, against 0.52 in the third table.
+So most of the gain below is the machines', and the run cannot say how much is the stopovers'.
+
+| The calm minute, ms | Typical (p40 to p60) | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|
+| **The limit**, at p50, p99 and p99.9 | 16 | 50 | 90 |
+| **Measured**, at the same | 78 | 197 | 326 |
+| Mean wait of the sender to run, with any hop | 1 | 7 | 48 |
+| Its turn commits | 26 | 74 | 101 |
+| Delivery, with any hop of the receiver | 33 | 109 | 180 |
+
+The calm p99.9 is 3.6 times the limit, and the longest wait was 3.1 s.
+
+| Phase, s | Bound | Half done | 90% | The last |
+|---|---|---|---|---|
+| Agents answer the bench after their leader is killed | 1 | 0.83 | 0.89 | 1.01 |
+| Agents leave 1,000 drained hosts | 5 | 1.7 | 2.4 | 3.5 |
+| Agents answer the bench after a region's blackout | 10 | 13.4 | 16.5 | 22.1 |
+
+The first row no longer counts [the start of the bench's clients](busy-clients.md). The last was 47, 56 and 65 s before clients were changed, on the noisier machines.
+
+| In the calm minute | A leader's machine (141) | A hosts' machine (100) |
+|---|---|---|
+| Cores computing, outside the kernel | 0.94 | 0.55 |
+| Cores in the kernel, mostly sending | 1.28 | 1.01 |
+| Cores withheld by the hypervisor | 0.17 | 0.39 |
+| Cores idle | 1.61 | 2.05 |
+| Its busiest thread computes, is in the kernel, and waits for a core | 38%, 9%, 15% | 23%, 11%, 14% |
+| The disk has work | 21% | 0% |
+
+| Where messages of over 250 ms lost most of their time | Leaders in calm | Their share | Leaders from 135 to 200 s | Their share |
+|---|---|---|---|---|
+| A slower machine: over a core withheld | 0.6 | 9% | 2 | 7% |
+| Half a core to one withheld | 7 | 33% | 9 | 4% |
+| More work: two depots on one server | 0.2 | 2% | 9 | 33% |
+| A leader of under 8 s | 0.8 | 9% | 6 | 16% |
+| A fit machine, waiting for others | 131 | 44% | 105 | 37% |
+
+In the calm minute 12 servers had over a core withheld at a time, and 0.6 of them led a depot. In the third table it was 11.5 of 32.
+
+**The bystanders' p99.9 was worse than in the third table:** 14.2 s against 7.1. One depot was already behind when the blackout began, and stayed so under two leaders. And one fit server led two or three busy depots for 50 s.
+
 ## What stands in the way
 
-- **A leader needs about 2.2 cores, and the tunnel takes over half of them.** A machine with one core withheld cannot lead, and a sixth of the machines were like that at any time. With 140 depots on 200 servers, and 160 in the blackout, placement has almost no slack.
-- **Which machines are slow changes within minutes.** Withheld time correlates at 0.8 with that of 20 s before, and at 0.4 with that of three minutes before. It also rises once a machine leads. Placement takes about ten seconds to notice. One depot in 140 that is behind for a seventh of the time already sets the p99.9.
-- **The typical message spends about 45 ms in gaps,** which is the price of halving its packets. So it cannot come within twice the floor's 27 ms while packets cost 60 µs each.
+- **A leader needs about 2.2 cores, and the tunnel takes over half of them.** A machine with 1.5 of its 4 cores withheld cannot lead. In the last two runs, 4 and 17 of the 200 servers were like that at a time.
+- **Which machines are slow changes within minutes.** Withheld time correlates at 0.8 with that of 20 s before, and at 0.4 with that of three minutes before. A depot now leaves a starved server in about 7 s, of which 3 go on briefing its successor.
+  One depot in 140 that is behind for a seventh of the time already sets the p99.9.
+- **A blackout leaves no room.** It leaves 160 servers for 140 depots, whose load has grown by a quarter. A group with a dark member is not given a new one, since it has no vote to spare. So some servers lead two depots until the region returns.
+- **The typical message spends about 45 ms in gaps,** which is the price of halving its packets. So it cannot come within twice the floor while packets cost 60 µs each.
