@@ -48,3 +48,16 @@ The next run of the grid had much quieter machines, so its calm p99.9 of 326 ms 
 where copies from starved leaders had taken 9 to 35 s. A whole stopover took 9 s until the newcomer was made first.
 
 A wrong guess: the first version asked the heir to be as sound as for any other move. In the simulator the heirs follow five depots each and seemed slow, so a depot passed over an idle heir for a server that led another.
+
+## What a review found
+
+| Bug | Fix |
+|---|---|
+| In a cluster that had been steady for two minutes, a stopover of more than one round made its server look crowded. The planner then copied that server's own depot away | The remedy for crowding now waits for the stopover, as the others do |
+| The other remedies waited for a stopover even if its newcomer had died, and the copy could not end | They wait only while the newcomer is up |
+| A handover during a copy counted as a second copy. It spent a copy's budget, was audited, and ended an added server's share | A handover never counts as one |
+
+`RandomSurveysTest` found the last. In 60 seeds for each of six layouts it met no failed invariant, no unsafe placement and no moves without end.
+
+A depot can still share a server for minutes. In a simulation of 18 servers with 15 depots, a spell began every 3 s and no server was free, so depots went to other leaders with no copy.
+They came back only once their own servers had rested, which took up to 300 s after a second spell.

@@ -292,7 +292,10 @@ final class GroupMoves {
         if (!region(old).equals(region(first)) && standings.up(first) && standings.remote(first) && !onLoan(group)) {
             return replace(group, old, 0, near, MEMBER, "it is led from outside " + region(old));
         }
-        return displaced || !standings.sound(first) || standings.hasRoom(first, group, -Standings.SLACK)
+        return displaced
+                        || !standings.sound(first)
+                        || standings.shelters(first)
+                        || standings.hasRoom(first, group, -Standings.SLACK)
                 ? Optional.empty()
                 : replace(group, first, 0, near, MEMBER, crowding(first, group));
     }

@@ -47,8 +47,11 @@ public final class PlacementPlanner {
             return new Step(next, action, from, to, why, displaced, true);
         }
 
+        /** A handover does not, even while a copy is under way. */
         boolean copies() {
-            return next.joining().contains(to) || next.joining().contains(Objects.requireNonNullElse(displaced, to));
+            return !action.equals(GroupMoves.LEADER)
+                    && (next.joining().contains(to)
+                            || next.joining().contains(Objects.requireNonNullElse(displaced, to)));
         }
     }
 

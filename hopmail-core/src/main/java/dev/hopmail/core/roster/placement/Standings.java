@@ -241,7 +241,9 @@ final class Standings {
     }
 
     private void await(Group group, String owed) {
+        // A copy to a dead server does not end, so nothing may wait for it.
         boolean awaits = large
+                && up(owed)
                 && group.joining().contains(owed)
                 && !owed.equals(group.members().getFirst());
         awaited.compute(group.id(), (_, _) -> awaits ? owed : null);

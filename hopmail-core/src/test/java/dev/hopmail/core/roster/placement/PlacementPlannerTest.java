@@ -306,6 +306,29 @@ final class PlacementPlannerTest {
     }
 
     @Test
+    void aShelterKeepsItsOwnDepotWhileItMakesTheCopyUnlessTheNewcomerDies() {
+        abroadNanos = 0;
+        int depot = GRID.depots().getFirst();
+        GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 50L));
+        Step stopover = plan().steps().getFirst();
+        topology = topology.edited(
+                topology.map().withLists(List.of(), List.of(stopover.next()), List.of(), List.of(), List.of()));
+        String newcomer = stopover.next().joining().getFirst();
+        balance.displaced.put(depot, newcomer);
+        int own = GRID.depots().stream()
+                .filter(id -> GRID.members(id).getFirst().equals(stopover.to()))
+                .findAny()
+                .orElseThrow();
+        report(own, 90, Survey.NEVER);
+        assertThat(plan().steps()).noneMatch(step -> step.next().id() == own);
+
+        delays.remove(newcomer);
+
+        assertThat(plan().steps())
+                .anyMatch(step -> step.next().id() == own && step.from().equals(stopover.to()));
+    }
+
+    @Test
     void aServerIsBarredForAnHourForASlowProcessorButNotForWithheldTime() {
         int depot = GRID.depots().getFirst();
         report(depot, 90, Survey.NEVER);
