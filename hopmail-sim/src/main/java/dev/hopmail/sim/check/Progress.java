@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 /** A healed cluster finishes all its work, and then holds nothing but its agents. */
 public final class Progress {
     private static final long PATIENCE_NANOS = 60 * World.SECOND;
+    private static final long REST_NANOS = 600 * World.SECOND;
+    private static final String CHANGING = "a drain or a change of servers has not finished";
     private static final long POLL_NANOS = 200 * World.MILLI;
 
     private final SimCluster cluster;
@@ -60,7 +62,11 @@ public final class Progress {
     private void await(Supplier<Optional<String>> obstacle) {
         World world = cluster.world();
         long deadline = world.now() + PATIENCE_NANOS;
+        long restEnds = world.now() + REST_NANOS;
         for (Optional<String> found = obstacle.get(); found.isPresent(); found = obstacle.get()) {
+            if (found.get().equals(CHANGING) && cluster.administrator().sharePutOff() && world.now() < restEnds) {
+                deadline = world.now() + PATIENCE_NANOS;
+            }
             if (world.now() > deadline) {
                 throw new Violation("Progress", "a minute after healing, " + unwell().orElse(found.get()));
             }
@@ -82,7 +88,7 @@ public final class Progress {
             return Optional.of("still moving: " + cluster.topology().movingHosts());
         }
         if (!cluster.administrator().idle()) {
-            return Optional.of("a drain or a change of servers has not finished");
+            return Optional.of(CHANGING);
         }
         return cluster.hosts().stream()
                 .filter(host -> !host.ready())

@@ -4,6 +4,7 @@ import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -40,6 +41,7 @@ public final class Administrator {
     private @Nullable ClientNode client;
     private int serversEver;
     private boolean suspended;
+    private boolean sharePutOff;
 
     Administrator(SimCluster cluster) {
         this.cluster = cluster;
@@ -53,6 +55,7 @@ public final class Administrator {
     /** Gives up its orders, and takes no more until {@link #resume}. */
     public void suspend() {
         suspended = true;
+        sharePutOff = false;
         orders.clear();
     }
 
@@ -119,14 +122,31 @@ public final class Administrator {
         String name = added.name();
         order(new RosterRequest.AddServer(added, true), _ -> {
             // Behind the orders given meanwhile, so that those overlap with the moves.
-            order(
-                    new ServerRequest.GetAudit(),
-                    answer -> ((ServerAnswer.Audit) answer)
-                            .entries().stream()
-                                    .anyMatch(entry -> SHARE_ENDINGS.contains(entry.action())
-                                            && entry.subject().equals(name)));
+            order(new ServerRequest.GetAudit(), answer -> {
+                List<AuditEntry> audit = ((ServerAnswer.Audit) answer).entries();
+                boolean taken = audit.stream()
+                        .anyMatch(entry -> SHARE_ENDINGS.contains(entry.action())
+                                && entry.subject().equals(name));
+                sharePutOff = !taken && hostsTurnedBackFrom(name, audit);
+                return taken;
+            });
             return true;
         });
+    }
+
+    /** Whether it waits for a new server's depot that is given no hosts for ten minutes, since a move to it was called off. */
+    public boolean sharePutOff() {
+        return sharePutOff && !idle();
+    }
+
+    private static boolean hostsTurnedBackFrom(String server, List<AuditEntry> audit) {
+        return audit.stream()
+                .filter(added ->
+                        added.action().equals("add district") && added.detail().startsWith("on " + server + ","))
+                .anyMatch(added -> audit.stream()
+                        .anyMatch(move -> move.action().equals("move hosts")
+                                && move.operator().equals("roster")
+                                && move.detail().startsWith(added.subject() + " to ")));
     }
 
     /** Adds the servers that groups of that size need, and waits until every group has it. */
