@@ -2,17 +2,20 @@ package dev.hopmail.sim.scenario;
 
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +65,33 @@ class SuspensionTest {
         grid.runSeconds(20);
 
         assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+    }
+
+    @KnownIssue
+    void aLeaderWhoseClockKeepsLeapingCommitsThoughAMemberIsDown() {
+        Rig rig = new Rig();
+        rig.create("a", "host-1");
+        rig.runSeconds(6);
+        SimMachine leader = rig.leaderOf(rig.depotOf("host-1")).machine();
+        rig.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.equals(leader))
+                .limit(1)
+                .forEach(SimMachine::kill);
+        rig.runSeconds(5);
+        rig.send("a", "before");
+
+        leader.skewClock(2_000_000);
+        CompletableFuture<Receipt> receipt = rig.sender.send("a", "during");
+        for (int step = 2; step <= 50; step++) {
+            rig.runSeconds(0.2);
+            leader.skewClock(step * 2_000_000L);
+        }
+        boolean committed = receipt.isDone();
+        rig.runSeconds(1);
+
+        assertThat(receipt).isCompletedWithValueMatching(Receipt::acknowledged);
+        rightBehaviour(() -> assertThat(committed).isTrue());
     }
 
     @ParameterizedTest

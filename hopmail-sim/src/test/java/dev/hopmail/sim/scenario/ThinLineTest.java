@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
@@ -123,6 +124,21 @@ final class ThinLineTest {
         }
         assertThat(rig.inspect("local").location().incarnation()).isGreaterThan(3);
         assertThat(downloads.has(1)).isFalse();
+    }
+
+    @KnownIssue
+    void anAgentThatWasIdleSinceItsHostRestartedRunsOnDuringTheDownload() {
+        rig.machine(THIN).kill();
+        rig.cluster.restart(rig.machine(THIN));
+        rig.runSeconds(15);
+        rig.network.bandwidth(List.of(rig.machine(THIN)), 64_000);
+        deploy(150_000);
+        rig.runSeconds(5);
+
+        double seconds = secondsToTrip("local", "trip");
+
+        assertThat(rig.hostOf("local")).isEqualTo(THIN);
+        rightBehaviour(() -> assertThat(seconds).isLessThan(2));
     }
 
     @Test
