@@ -61,6 +61,8 @@ class StepsTest {
                 case "retire" -> turn.retire();
                 case "forgotten" -> ping(turn, 1);
                 case "misspelt" -> ping(turn, 1).then("haerd");
+                case "malformed" -> ping(turn, 1).then("malformed");
+                case "patch" -> turn.patch(StateKey.of("@wait/1", byte[].class), 0, new byte[1]);
                 case "no context" -> turn.all().then("joined");
                 case "wrong context" -> turn.all().then("joined", "nine");
                 case "no list" -> turn.all().then("heard");
@@ -97,6 +99,10 @@ class StepsTest {
                 throw new IllegalStateException("cannot take " + answer.status());
             }
         }
+
+        // Only a wait that names it may fail, since other agents already wait for the sound steps.
+        @Step
+        void malformed(Answer answer) {}
 
         @Step
         void lookUp(Turn turn, Answer answer) {
@@ -217,6 +223,48 @@ class StepsTest {
     }
 
     @Test
+    void aRetirementCallsOffAGroupThatStillWaitsForAnAgent() {
+        TestCluster cluster = withSilentPeer(builder());
+        rtu.setValue("volts", 230);
+        rtu.setReachable(false);
+        cluster.send("asker", "mixed");
+        cluster.send("asker", "command");
+        cluster.send("asker", "retire");
+        rtu.setReachable(true);
+        wakePeer(cluster);
+        cluster.advance(LIMIT);
+
+        assertThat(rtu.actions()).hasSize(2);
+        assertThat(log(cluster)).containsExactly("OK");
+    }
+
+    @Test
+    void anAnswerThatCameInTimeIsNotLostToAPause() {
+        TestCluster cluster = withSilentPeer(builder());
+        cluster.send("asker", "ask");
+        cluster.await(cluster.client().pause("asker"));
+        wakePeer(cluster);
+        cluster.skip(LIMIT.multipliedBy(2));
+        cluster.await(cluster.client().resume("asker"));
+        cluster.settle();
+
+        assertThat(log(cluster)).containsExactly("OK 1");
+    }
+
+    @Test
+    void aDiscardedQuestionTimesOutAndARecalledOneComesBack() {
+        TestCluster cluster = builder().start();
+        cluster.create("asker", Asker.class, "host-1", "ask");
+        cluster.await(cluster.client().recall("asker", "peer", true));
+        cluster.skip(LIMIT);
+        cluster.send("asker", "ask");
+        cluster.await(cluster.client().recall("asker", "peer", false));
+        cluster.settle();
+
+        assertThat(log(cluster)).containsExactly("TIMED_OUT", "RETURNED");
+    }
+
+    @Test
     void mailThatAnAgentPassesOnCannotPoseAsAnAnswer() {
         TestCluster cluster = start(builder());
         Payload posing = new Payload("@answer 2.0-a Integer", new byte[] {'7'});
@@ -311,6 +359,8 @@ class StepsTest {
         "fragile, cannot take OK",
         "forgotten, no step was named for the wait for peer",
         "misspelt, Asker has no step named haerd",
+        "malformed, must take a Turn",
+        "patch, is kept for an agent's waits",
         "no context, needs a context",
         "wrong context, takes a context of the type Integer",
         "no list, must take a List<Answer>",

@@ -454,8 +454,8 @@ final class LiveTurn implements Turn {
 
     @Override
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
+        String name = WaitNames.checkFree(key.name());
         boolean marked = RawValues.isMarked(Slice.of(range(key, offset, patch.length)));
-        String name = key.name();
         admit(TurnLimits.measureWrite(name, patch));
         actions.patch(name, offset, patch);
         if (undo != null) {

@@ -11,27 +11,22 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One {@link Step} of an agent's class. A class is examined only once one of its agents names a step. */
+/** One {@link Step} of an agent's class. It is examined only once a wait names it, so a faulty one fails no other's waits. */
 public final class StepMethod {
     private static final ClassValue<Map<String, StepMethod>> OF_CLASS = new ClassValue<>() {
         @Override
         protected Map<String, StepMethod> computeValue(Class<?> type) {
-            Map<String, StepMethod> steps = new HashMap<>();
-            for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
-                for (Method method : owner.getDeclaredMethods()) {
-                    if (method.isAnnotationPresent(Step.class) && !method.isBridge()) {
-                        steps.merge(method.getName(), new StepMethod(method), StepMethod::overriding);
-                    }
-                }
-            }
-            return steps;
+            return new ConcurrentHashMap<>();
         }
     };
 
@@ -67,22 +62,30 @@ public final class StepMethod {
         method.setAccessible(true);
     }
 
-    private StepMethod overriding(StepMethod inherited) {
-        if (method.getDeclaringClass().equals(inherited.method.getDeclaringClass())) {
-            throw new IllegalArgumentException(this + " is declared twice; give each step a name of its own");
+    private static StepMethod declared(Class<?> type, String name) {
+        Set<String> others = new TreeSet<>();
+        for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+            Map<String, List<Method>> steps = Stream.of(owner.getDeclaredMethods())
+                    .filter(method -> method.isAnnotationPresent(Step.class) && !method.isBridge())
+                    .collect(Collectors.groupingBy(Method::getName));
+            List<Method> named = steps.getOrDefault(name, List.of());
+            if (named.size() > 1) {
+                throw new IllegalArgumentException("the step " + owner.getSimpleName() + "." + name
+                        + " is declared twice; give each step a name of its own");
+            } else if (named.size() == 1) {
+                return new StepMethod(named.getFirst());
+            }
+            others.addAll(steps.keySet());
         }
-        return this;
+        throw new IllegalArgumentException(
+                type.getSimpleName() + " has no step named " + name + "; its methods with @Step are " + others);
     }
 
     /** Throws unless the agent has that step, with parameters for one answer or a list, and for a context or none. */
     public static StepMethod find(Agent agent, String name, boolean list, boolean hasContext) {
         Class<?> type = inside(agent).getClass();
-        Map<String, StepMethod> steps = OF_CLASS.get(type);
-        StepMethod step = steps.get(name);
-        if (step == null) {
-            throw new IllegalArgumentException(type.getSimpleName() + " has no step named " + name
-                    + "; its methods with @Step are " + new TreeSet<>(steps.keySet()));
-        } else if (step.takesList != list) {
+        StepMethod step = OF_CLASS.get(type).computeIfAbsent(name, _ -> declared(type, name));
+        if (step.takesList != list) {
             throw new IllegalArgumentException(step
                     + (list
                             ? " must take a List<Answer>, since it follows turn.all"
