@@ -23,6 +23,7 @@ The price of the last choice is that each deploy and rollback fetches the active
 ## What the check cannot do
 
 The search and the activation are not one commit, so old code can begin a wait between them. Refusing every jar that drops a step which the active code still names would close that gap, but would also refuse a rollback while nobody waits.
+A deploy searches both before and after its upload, which leaves only the time that hosts take to switch.
 So the host is the last guard: an answer whose step is missing pauses its agent, and loses nothing.
 
 Nobody can refuse a canary's withdrawal, so a canary must have the active version's steps.

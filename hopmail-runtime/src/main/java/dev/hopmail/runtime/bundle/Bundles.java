@@ -31,8 +31,12 @@ public final class Bundles {
 
     private final ClientNode client;
     private final Operator operator;
+    private final StepCheck stepCheck;
     private LongConsumer onStaged = _ -> {};
     private boolean dropSteps;
+
+    /** A jar that the roster has all the pieces of, and the order that would deploy it. */
+    record Uploaded(RosterRequest.Deploy order, List<DeclaredStep> steps) {}
 
     public Bundles(ClientNode client) {
         this(client, new Operator(client));
@@ -41,6 +45,7 @@ public final class Bundles {
     public Bundles(ClientNode client, Operator operator) {
         this.client = client;
         this.operator = operator;
+        this.stepCheck = new StepCheck(client, operator);
     }
 
     /** Tells that listener of each version that has to wait while hosts fetch it. */
@@ -61,13 +66,19 @@ public final class Bundles {
      * @param dropTypes allows it to lack types of the active bundle, whose agents then pause
      */
     public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
-        RosterRequest.Deploy uploaded = upload(jar, name, dropTypes, steps -> requireAwaitedSteps(name, steps));
-        return change(uploaded, bundle -> bundle.sha256().equals(uploaded.sha256()));
+        return deploy(upload(jar, name, dropTypes, steps -> requireAwaitedSteps(name, steps)));
+    }
+
+    RosterAnswer.Bundles deploy(Uploaded uploaded) {
+        RosterRequest.Deploy order = uploaded.order();
+        // Agents may have begun to wait during the upload.
+        operator.prepare(() -> requireAwaitedSteps(order.name(), uploaded.steps()));
+        return change(order, bundle -> bundle.sha256().equals(order.sha256()));
     }
 
     private void requireAwaitedSteps(String name, List<DeclaredStep> offered) {
         if (!dropSteps) {
-            new StepCheck(client, operator).requireAwaited(list(), name, () -> offered);
+            stepCheck.requireAwaited(list(), name, () -> offered);
         }
     }
 
@@ -75,14 +86,12 @@ public final class Bundles {
         RosterAnswer.Bundles stored = list();
         boolean exists = version == 0 || stored.bundles().stream().anyMatch(bundle -> bundle.version() == version);
         if (exists && version != stored.active()) {
-            StepCheck check = new StepCheck(client, operator);
-            check.requireAwaited(stored, "version " + version, () -> check.stepsOf(stored, version));
+            stepCheck.requireAwaited(stored, "version " + version, () -> stepCheck.stepsOf(stored, version));
         }
     }
 
-    /** Gives the order that would deploy it. {@code check} is given its steps, and may refuse it first. */
-    RosterRequest.Deploy upload(Path jar, String name, boolean dropTypes, Consumer<List<DeclaredStep>> check)
-            throws IOException {
+    /** {@code check} is given the jar's steps, and may refuse it first. */
+    Uploaded upload(Path jar, String name, boolean dropTypes, Consumer<List<DeclaredStep>> check) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
         List<DeclaredStep> steps = DeclaredStep.allIn(jar, types);
         ApiUse newest = ApiUse.newestIn(jar);
@@ -107,7 +116,8 @@ public final class Bundles {
                 throw new UncheckedIOException(e);
             }
         });
-        return new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes, newest.level(), newest.name());
+        return new Uploaded(
+                new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes, newest.level(), newest.name()), steps);
     }
 
     /** The classes in a jar that was accepted, whose declared formats hosts may refuse, each with what to change. */

@@ -46,16 +46,16 @@ public final class Canaries {
         RosterAnswer.Bundles before = bundles.list();
         long active = before.active();
         // The roster has a stricter rule for a canary's types, which no flag lifts.
-        RosterRequest.Deploy uploaded = bundles.upload(jar, name, true, steps -> {
+        Bundles.Uploaded uploaded = bundles.upload(jar, name, true, steps -> {
             requireSameShapes(active, jar, name, unchecked);
             stepCheck.requireSame(before, name, steps);
         });
         RosterAnswer.Bundles stored =
-                (RosterAnswer.Bundles) operator.ask(new RosterRequest.StartCanary(uploaded, checked, active));
+                (RosterAnswer.Bundles) operator.ask(new RosterRequest.StartCanary(uploaded.order(), checked, active));
         CanaryStatus canary = latestIn(stored);
         if (stored.bundles().stream()
-                .noneMatch(bundle ->
-                        bundle.version() == canary.version() && bundle.sha256().equals(uploaded.sha256()))) {
+                .noneMatch(bundle -> bundle.version() == canary.version()
+                        && bundle.sha256().equals(uploaded.order().sha256()))) {
             throw superseded();
         }
         return canary;

@@ -11,32 +11,51 @@ import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
 /** Refuses code that lacks a step for which agents wait. Agents are searched only if it lacks a step of the active version. */
-record StepCheck(ClientNode client, Operator operator) {
+final class StepCheck {
     private static final int NAMED_AGENTS = 3;
-    private static final String OVERRIDE = "add --drop-steps, which pauses each such agent when its answer comes";
+    private static final String OVERRIDE =
+            "add --drop-steps, under which an agent whose step is missing pauses when its answer comes";
 
-    /** Those of a stored version. There are none in one that is not stored, or that no host could load. */
+    private final ClientNode client;
+    private final Operator operator;
+    // By a jar's digest, since a deploy checks twice.
+    private final Map<String, List<DeclaredStep>> fetched = new ConcurrentHashMap<>();
+
+    StepCheck(ClientNode client, Operator operator) {
+        this.client = client;
+        this.operator = operator;
+    }
+
+    /** Those of a stored version. There are none in one that is not stored, or that is no jar. */
     List<DeclaredStep> stepsOf(RosterAnswer.Bundles stored, long version) {
-        for (Bundle bundle : stored.bundles()) {
-            if (bundle.version() == version) {
-                try {
-                    return Download.examine(operator, version, jar -> DeclaredStep.allIn(jar, bundle.agentTypes()));
-                } catch (UncheckedIOException e) {
-                    if (!(e.getCause() instanceof ZipException)) {
-                        throw new HopmailException(
-                                Problem.CONFLICT,
-                                "cannot fetch version " + version + " to compare its steps: " + e.getMessage()
-                                        + ". Try again, or " + OVERRIDE);
-                    }
-                }
+        return stored.bundles().stream()
+                .filter(bundle -> bundle.version() == version)
+                .findFirst()
+                .map(bundle -> fetched.computeIfAbsent(bundle.sha256(), _ -> fetch(bundle)))
+                .orElse(List.of());
+    }
+
+    private List<DeclaredStep> fetch(Bundle bundle) {
+        try {
+            return Download.examine(operator, bundle.version(), jar -> DeclaredStep.allIn(jar, bundle.agentTypes()));
+        } catch (UncheckedIOException | IllegalArgumentException | HopmailException e) {
+            if (e.getCause() instanceof ZipException) {
+                return List.of();
+            } else if (e instanceof HopmailException refusal && refusal.problem() == Problem.DENIED) {
+                throw refusal;
             }
+            throw new HopmailException(
+                    e instanceof HopmailException known ? known.problem() : Problem.CONFLICT,
+                    "cannot read version %d to compare its steps: %s. Try again, or %s"
+                            .formatted(bundle.version(), e.getMessage(), OVERRIDE));
         }
-        return List.of();
     }
 
     /** {@code offered} gives the steps of the code that is to replace the active version. */

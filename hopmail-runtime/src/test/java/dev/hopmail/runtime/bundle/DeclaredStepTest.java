@@ -1,0 +1,53 @@
+package dev.hopmail.runtime.bundle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Answer;
+import dev.hopmail.api.Step;
+import dev.hopmail.api.Turn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A deploy must not count a step that no host would run. */
+final class DeclaredStepTest {
+    @TempDir
+    Path folder;
+
+    public abstract static class Asking extends Sample {
+        @Step
+        void answered(Turn turn, Answer answer) {}
+    }
+
+    public static final class Hiding extends Asking {
+        @Step
+        void answered(Turn turn, Answer answer, int tries) {}
+    }
+
+    public static final class Overloading extends Sample {
+        @Step
+        void measured(Turn turn, Answer answer) {}
+
+        @Step
+        void measured(Turn turn, Answer answer, int tries) {}
+    }
+
+    private List<DeclaredStep> stepsOf(String type) throws IOException {
+        byte[] jar = Jars.ofClasses(DeclaredStepTest.class, Sample.class);
+        return DeclaredStep.allIn(Files.write(folder.resolve("app.jar"), jar), List.of(type));
+    }
+
+    @Test
+    void aStepHidesAnInheritedOneOfItsName() throws IOException {
+        assertThat(stepsOf("Hiding")).containsExactly(new DeclaredStep("Hiding", "answered", "Turn, Answer, int"));
+    }
+
+    @Test
+    void twoStepsOfOneNameAreRefused() {
+        assertThatThrownBy(() -> stepsOf("Overloading")).hasMessageContaining("Overloading.measured is declared twice");
+    }
+}
