@@ -158,6 +158,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The record check meets declared sources and deadlines](record-check-of-declarations.md) |
 | | [The record check meets holds and tails](record-check-of-holds-and-tails.md) |
 | | [The record check meets rights, spools and two sites](record-check-of-rights-and-sites.md) |
+| | [The record check in every layout](record-check-of-every-layout.md) |
 | | [Dispatchers and cascades](dispatchers-and-cascades.md) |
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
