@@ -84,3 +84,15 @@ Python used `send_many` in 0.7.0, and a loop of `send` in 0.6.0. The second tabl
 | Its longest wait after a leader is killed, ms | 959; 327; 284 | 285; 271; 294 |
 
 So a host costs 9% less CPU and 2% more memory, and its servers about 5% more CPU. The power cut misses its goal by as much as before.
+
+## Small messages on the last build
+
+`chains.toml` at 270,000 a second on 16 cores. 0.6.0 and `7e219765` took turns. A star marks a run in which the machine's cores waited 180 s in all for the hypervisor, against under 2 s in the others.
+
+| Measure | 0.6.0 | 0.7.0 |
+|---|---|---|
+| p99, ms | 42.9; 26.7; 177* | 18.2; 53.9*; 18.1 |
+| p99.9, ms | 107; 63; 962* | 21; 75*; 23 |
+| CPU a message, µs | 26.1; 27.3; 36.8* | 26.1; 34.5*; 24.2 |
+
+Earlier builds of 0.7.0 had a p99 of 21, 20 and 18 ms, with 31.6, 29.7 and 27.5 µs. On a noisy machine they had 29, 21 and 32 ms, with 29.9, 27.7 and 29.2 µs.
