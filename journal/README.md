@@ -121,6 +121,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | | [Every fault script, before 0.5.0](all-fault-scripts.md) |
+| | [The fault scripts, before 0.7.0](all-fault-scripts-0.7.0.md) |
 | | [A review of the tests that changed for 0.6.0](changed-tests-0.6.0.md) |
 | | [A review of the tests that changed for 0.7.0](changed-tests-0.7.0.md) |
 | | [Races in CI, and its time](races-in-ci.md) |
