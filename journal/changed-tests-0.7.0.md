@@ -224,3 +224,41 @@ It found only those of `RenewalTest`, which are back, and the renamed one of `Re
 | `UnevenProcessorsTest`, in its long form | **Weaker** on time, by design | A lead that goes back after ten minutes, as [placement](placement.md) decided |
 | `LargeSnapshotTest`, `RestoreRulesTest`, `UnboundAgentsTest`, `CertificateDoorTest`, `RecordCheckerTest`, `KeptCluster`, `TestGroup`, `SiteRig` | As strict | Nothing. They follow new signatures |
 | `FrozenFormatsTest` | As strict | Nothing. Only the listing of level 8 changed, which is unreleased |
+
+## Declared sources, steps, downloads and the last races
+
+A model that wrote none of these changes read every diff of an existing test since `85174506`, and the two repairs above that nobody had checked.
+It traced two seeds and ran the judge's own tests. It ran no fault script and no mutant. It found no change that hides a fault in Hopmail.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| The simulator's `Progress`, for seed 1128 | **Weaker** on time, and more than it had to be | An added server's share that takes up to ten minutes more. The test was wrong, as the trace below shows. But any move by the roster from the new depot earns the excuse, called off or not. A host that is not ready, and the administrator's later orders, get the same ten minutes. Mail still has one minute |
+| `SourceSimulation`, for seed 260 | **Weaker**, a little, and rightly | One refusal that says a server was restarted, if some server's process did change. It need not be the server that was named. A second refusal still fails |
+| `ThinLineTest`'s agent that brings a command | Stricter on code, **weaker** on time, by design | The visitor's next command, which had 2 s and now waits for the whole jar. The old test demanded the bug: a handler that ran the old code. The command that it brings still has 2 s |
+| `deploy-spares-a-thin-line` | Stricter on code, **weaker** on time, by design | The visitor's outcome, which now comes after the download and must be heard by the new code. Any request at the device counts as its command, but that outcome must be confirmed |
+| `SpoolTest`, and `Rig`'s line for a reboot | As strict on losses, **weaker** on false gaps, by design | A reboot's notice after each power cut, which the old cases leave out. It excuses no loss, and a new case counts the notices |
+| `SourceReceiptsTest`, which lost three cases and half of a fourth | Stricter at level 8, **weaker** at level 7 | The cases judged an undeclared source, which level 8 refuses. That rule still runs until an upgrade is finalised, and has one plain case left there. Restarted counters, a fast clock and skipped positions are not tried at level 7 |
+| The mutant `undeclared-source-gets-duplicates` | The same line | Nothing, as far as reading shows. It is now aimed at that one case of `SourceUpgradeTest` |
+| `SourceUpgradeTest`, `SourceEpochsTest`, and all that gained `neverRestarts` | As strict | Nothing. The old cases that expect a conflict now declare, so the new refusal cannot satisfy them. One line that expected `TOO_OLD` of an undeclared source at level 8 is gone |
+| `bridge-upgraded-after-finalising-reports-a-gap` | As strict on data, **weaker** on serving, by design | A bridge of 0.6.0 that is refused after finalising. Its message must still arrive in order |
+| `client-renamed-in-upgrade-doubles-records`, `upgraded-bridges-lose-their-progress` | As strict | Nothing. The old bridge runs against the old cluster |
+| `restarted-counter-answered-duplicate`, `spooled-events-outlast-a-cut-and-a-restart` | Stricter | Nothing. Every new record must act, and the spool has two more faults |
+| `KnownCommandIssuesTest` | Stricter | Nothing. Two expected failures are tests in `SuspensionTest`, and two narrower ones take their place |
+| The judge's `failed_then_asked_again` | **Weaker**, a little, and rightly | A second wording of the refusal after a failed hop, which the manual promises. Its other conditions stay. A move that no turn saw is taken for a crash or a drain, unchecked. The case was rebuilt, since its record was not kept |
+| The judge of reads, for the three new askers | As strict for all other agents | An asker's count of turns that falls between two inspections, while it stays above all that its log shows |
+| The judge of approvals, spools, declarations and waits | Stricter | Nothing. `--let-sources-wait` keeps the new refusal from satisfying the check that finalising waits for every node |
+| The record check's `proxy.py` | As strict | Nothing. It drops held bytes only when nobody is left to read them |
+| `procedure-outlasts-kills` | As strict on kills, **weaker** on reach | Its question comes back by a recall. Only the test kit and the simulator now try one that comes back from a retired agent. The race was found by reading, and never seen |
+| The feeder example's `run` | **Weaker** on time alone | A history that lags after a server's kill, as the manual allows. It must now hold every command to the switch |
+| `restore-killed-at-each-step` | The same rule | A standstill after a kill that was sent earlier and landed during sealing. One that lands after the announcement has lost its excuse |
+| `generated-client-cannot-read-replies` | As strict, with a gap | Nothing. But the generated client never reads a successful answer of the new `GET /v1/sign-on` |
+| `try_restore`, `agent-info-log-is-dropped`, `start-keeps-old-host-settings`, `each-message-ends-one-host` | As strict on their verdicts | A server that is slow to listen, and a log line that comes late. The last also counts a host that ends slowly |
+| The two `set-keyed-by-*` scripts, and `Stored` | As strict | Nothing. They compile against old releases again |
+| Seeded noise, reserved ports, the fingerprint, new arguments and the listing of level 8 | As strict | Nothing. No assertion or limit changed. The tests with noise now tell one story, where each run drew another |
+| The repair of `full-disks-miss-the-switch` | As strict as before the stop was lost | Nothing. `hold list` must show the stop, and the cluster must then be healthy |
+| The repair of `OrdersTest`'s exemptions | Stricter | Nothing. No two routes share an id, and `POST /v1/agents/{agent}/close-lanes` must again ask for a tag |
+
+In seed 1128 the roster called off a host's move, 4 s after it began, since the new depot had no memory. It tried again 601 s later, and the share was taken 2 s after that.
+The manual gives that rest. All mail and timers were done 2.2 s into the wait.
+
+Seed 260 reaches its refusal at `e81845e1`, where a server had really restarted, and the second restore passes every check. On later code that seed has no refusal, so no known seed takes the new branch.
