@@ -262,3 +262,6 @@ In seed 1128 the roster called off a host's move, 4 s after it began, since the 
 The manual gives that rest. All mail and timers were done 2.2 s into the wait.
 
 Seed 260 reaches its refusal at `e81845e1`, where a server had really restarted, and the second restore passes every check. On later code that seed has no refusal, so no known seed takes the new branch.
+
+Two of these were narrowed afterwards. `Progress` gives a host that is not ready only its minute again. And `UndeclaredReceiptsTest` has the four lost cases at level 7.
+Two of them pass there. The other two get a wrong `duplicate` under that level's rule, so they are now expected failures, with a known issue.

@@ -87,13 +87,11 @@ public final class Progress {
         if (!cluster.topology().movingHosts().isEmpty()) {
             return Optional.of("still moving: " + cluster.topology().movingHosts());
         }
-        if (!cluster.administrator().idle()) {
-            return Optional.of(CHANGING);
-        }
         return cluster.hosts().stream()
                 .filter(host -> !host.ready())
                 .findFirst()
-                .map(host -> host.machine().name() + " is not ready");
+                .map(host -> host.machine().name() + " is not ready")
+                .or(() -> cluster.administrator().idle() ? Optional.empty() : Optional.of(CHANGING));
     }
 
     private Optional<String> leftover() {
