@@ -42,9 +42,31 @@ Undeclared sources were judged in the last seven runs, and steps in the last fou
 
 The episodes `kill_leader`, `one_way`, `flap`, `kill_majority`, `damaged_disk`, `term_host`, `replace_server`, `spare_takes_over`, `swap_host`, `flood`, `late_copy`, `one_down`, `late_order`, `power_cut`, `backlog`, `site_dies` and the short `site_cut_off` were not dealt.
 
+## The last runs of 0.7.0
+
+All eight layouts ran side by side, once each, with 150 s of faults and four cores apiece. Other work shared those cores for a few minutes, and the load passed 300.
+
+| Commit | Layout | Seed | Episodes | Acknowledged | First judge | Second judge, translated |
+|---|---|---|---|---|---|---|
+| `3858771a` | `default` | 120901 | `deploy`, `term_host`, `lag` | 49,603 | Passed | Passed |
+| `3858771a` | `district1` | 120902 | `starve`, `move_hosts`, `late_order`, `bridge`, `long_outage` | 39,958 | Passed | Passed |
+| `3858771a` | `short` | 120903 | `broken_deploy`, `rolling_restart` | 52,856 | **Failed:** every line held, but the judge missed the plant `false receipt` | Passed |
+| `3858771a` | `wide` | 120904 | `clock_jump`, `old_disk` | 35,606 | Passed | Passed |
+| `3858771a` | `four` | 120905 | `flood` | 50,398 | Passed | Passed |
+| `3858771a` | `five` | 120906 | `move_hosts`, `late_order`, `rolling_restart` | Not counted | No verdict | No verdict |
+| `3858771a` | `sites` | 120907 | `mid_hop`, `site_dies` | 52,177 | Passed | Passed |
+| `3858771a` | `upgrade` | 120908 | `upgrade_half`, `bridge`, `take_back`, `spare_takes_over`, `upgrade_all`, `finalise` | Not counted | No verdict | No verdict |
+
+The six runs with a verdict acknowledged 280,598 messages. None broke a promise, and no agent was late. Why the judge missed a plant in 120903 is not known.
+`five` and `upgrade` were stopped after ten minutes for lack of time, before they were judged. Untranslated, the second judge fails all six records, only on [the rules below](#the-second-judge).
+
+The slowest recovery took 161 s, after `flood` in 120905. That covers two waits of up to 120 s each, for whole groups and then for answers, and neither ran out.
+
+These episodes were not dealt: `kill_leader`, `stop_leader`, `silent_kill`, `isolate`, `black_hole`, `one_way`, `flap`, `kill_majority`, `kill_all`, `stop_all`, `empty_disk`, `damaged_disk`, `drain`, `twin_host`, `grow_shrink`, `replace_server`, `trust_disk`, `swap_host`, `late_copy`, `calm`, `one_down`, `handler_exits`, `power_cut`, `backlog`, `laden_hops`, `canary_deploy`, `site_burns`, `site_freezes`, `site_cut_off`.
+
 ## The second judge
 
-It was written before sources had boots and epochs, and before approvals. So **it fails all twelve records as they are**, on one or both of two rules and no others:
+It was written before sources had boots and epochs, and before approvals. So **it fails all eighteen judged records as they are**, on one or both of two rules and no others:
 
 - It orders a source's records by position alone, though positions start again in each boot or epoch. It applies that rule both before and after the restore.
 - It finds no admin request for an approval in the audit trail.
