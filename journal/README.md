@@ -149,6 +149,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A second upgrade after an older backup](second-upgrade-after-older-backup.md) |
 | | [Replies that fill a small server](replies-that-fill-memory.md) |
 | | [Two seeds that read an agent too soon](recalled-creations.md) |
+| | [The simulator's seeds, before 0.7.0](seeds-0.7.0.md) |
 | | [Stuck, or only slow?](stuck-or-slow.md) |
 | | [Modelling pairs and rings](rings-model.md) |
 | | [A mesh past the reserve](mesh-past-the-reserve.md) |
