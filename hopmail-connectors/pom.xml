@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hopmail</groupId>
     <artifactId>hopmail-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>hopmail-connectors</artifactId>
   <description>Webhook, Modbus TCP and IEC 60870-5-104 connectors</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hopmail</groupId>
     <artifactId>hopmail-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>hopmail-sim</artifactId>
   <description>The seeded simulator</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hopmail</groupId>
     <artifactId>hopmail-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>feeder</artifactId>

@@ -67,7 +67,7 @@ import picocli.CommandLine.Command;
         name = "hopmail",
         description = "Exactly-once mailboxes for wandering agents.",
         mixinStandardHelpOptions = true,
-        version = "hopmail 0.7.0",
+        version = "hopmail 0.8.0",
         scope = CommandLine.ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         synopsisSubcommandLabel = "COMMAND")

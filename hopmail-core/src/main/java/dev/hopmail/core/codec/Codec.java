@@ -19,7 +19,7 @@ import java.util.function.ObjIntConsumer;
  */
 public abstract class Codec<T> {
     /** The newest format, which this release writes once it is the cluster's level. It reads all earlier ones. */
-    public static final int FORMAT = 8;
+    public static final int FORMAT = 9;
 
     /** The first format from which a cluster can be upgraded while it runs. Earlier ones are only read. */
     public static final int FIRST_LEVEL = 5;

@@ -2,7 +2,7 @@ package dev.hopmail.core.node;
 
 /**
  * What the newest level adds. Until an upgrade is finalised, a process of the release before may hear or read anything, so
- * code asks {@link Levels#has} before it uses one of these. Their records are marked {@code @Since(8)}.
+ * code asks {@link Levels#has} before it uses one of these. Their records are marked {@code @Since(9)}.
  */
 public enum Feature {
     /** A source declares its name and its epoch. */
@@ -57,7 +57,25 @@ public enum Feature {
     HOST_RENEWALS(8),
 
     /** A parcel carries the head of a mailbox, and the rest follows. */
-    MAILBOX_TAILS(8);
+    MAILBOX_TAILS(8),
+
+    /** An agent keeps the end of what each of its devices sent, and so knows a repeat on any host. */
+    EVENT_TAILS(9),
+
+    /** The cluster knows what each spool holds, and numbers each device's assignments. */
+    KNOWN_SPOOLS(9),
+
+    /** One verdict decides each attempt at a device, and a command keeps all that the verdict needs. */
+    ONE_VERDICT(9),
+
+    /** A device's holds, unknown outcomes and locks follow it through any spelling, host and district. */
+    DEVICE_HISTORY(9),
+
+    /** Servers enforce a restore's guards, and say which history their word is of. */
+    GUARDED_RESTORES(9),
+
+    /** Long lists travel as changes and in pages. */
+    BOUNDED_LISTS(9);
 
     private final int level;
 

@@ -12,9 +12,9 @@ public record Release(String name, int oldest, int newest) {
     public static final Release UNKNOWN = new Release("", 0, 0);
 
     /** The first release of each level, from {@link Codec#FIRST_LEVEL} on. */
-    private static final List<String> FIRSTS = List.of("0.5.0-rc1", "0.5.0", "0.6.0", "0.7.0");
+    private static final List<String> FIRSTS = List.of("0.5.0-rc1", "0.5.0", "0.6.0", "0.7.0", "0.8.0");
 
-    public static final Release CURRENT = of("0.7.0", Codec.FORMAT);
+    public static final Release CURRENT = of("0.8.0", Codec.FORMAT);
 
     public Release {
         if (!name.matches("[0-9A-Za-z.+-]{0,32}") || oldest < 0 || oldest > newest) {
