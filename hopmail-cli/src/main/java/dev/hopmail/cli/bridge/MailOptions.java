@@ -2,12 +2,8 @@ package dev.hopmail.cli.bridge;
 
 import dev.hopmail.bridges.Bridge;
 import dev.hopmail.cli.Connection;
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.node.Feature;
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.runtime.log.ProcessLog;
@@ -94,7 +90,7 @@ final class MailOptions {
             client.limitWaitingMail(Long.MAX_VALUE / 2);
             try {
                 String cluster = cluster();
-                requireLevel();
+
                 String name = prefix == null ? connection.identity().name() : prefix;
                 bridge = new Bridge(
                         client,
@@ -117,20 +113,6 @@ final class MailOptions {
         private String cluster() {
             boolean drill = client.topology().join().map().drill();
             return Credentials.load(connection.credentials()).authorityId() + (drill ? " drill" : "");
-        }
-
-        private void requireLevel() {
-            Levels levels = client.env().levels();
-            if (!levels.has(Feature.BRIDGE_PROGRESS)) {
-                // The server that has answered may have missed the finalising.
-                client.confirmedTopology().join();
-            }
-            if (!levels.has(Feature.BRIDGE_PROGRESS)) {
-                throw new HopmailException(
-                        Problem.CONFLICT,
-                        Levels.notYet("this bridge", Feature.BRIDGE_PROGRESS.level(), levels.current())
-                                + ". Until then, run the bridge of the release before");
-            }
         }
 
         private CompletableFuture<String> swapNote(String key, String expected, String next) {

@@ -1,8 +1,6 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -38,23 +36,8 @@ public final class UpgradeCommand extends OperatorCommand {
                             each.who()));
             table.print(output.out());
             output.out().println("\n" + advice(upgrade));
-            if (!Feature.DECLARED_DEADLINES.existsAt(upgrade.level())) {
-                UpgradeWarnings.of(operator)
-                        .forEach(warning -> output.line("Before you upgrade hosts: " + warning + "."));
-                undeclaredSources(upgrades).forEach(output::line);
-            }
         });
         return 0;
-    }
-
-    private static List<String> undeclaredSources(Upgrades upgrades) {
-        try {
-            return upgrades.undeclaredSources().stream()
-                    .map(source -> "Before you finalise: declare how the positions of " + source.text() + " go on.")
-                    .toList();
-        } catch (HopmailException e) {
-            return List.of("Sources were not checked: " + e.getMessage());
-        }
     }
 
     private static String advice(RosterAnswer.Upgrade upgrade) {
@@ -126,13 +109,6 @@ public final class UpgradeCommand extends OperatorCommand {
             name = "finalize",
             description = "Raise the cluster to its new release's level. Nothing can go back afterwards.")
     static final class Finalize extends Step {
-        private static final String DEVICE_EVENTS =
-                "Devices' own events now come from @device:NAME. They wait unless the device is assigned to their host,"
-                        + " or that is a standby with: hopmail allow HOST --source device:NAME";
-        private static final String SOURCES =
-                "A source's records now wait unless it declares how its positions go on. Upgrade any bridges of 0.6.0 now.";
-        private static final String OLD_CALLS =
-                "Stored bundles keep running, but deploy now refuses Effect.of and DeviceRead.of. Write Effect.at(host, ...).";
 
         @Option(
                 names = "--without",
@@ -141,12 +117,6 @@ public final class UpgradeCommand extends OperatorCommand {
                 split = ",",
                 description = "Servers and hosts not to wait for. Each is refused until it is upgraded.")
         private List<String> without = List.of();
-
-        @Option(
-                names = "--let-sources-wait",
-                description = "Go on though some sources have declared nothing, such as bridges of 0.6.0."
-                        + " Their records are refused until they do.")
-        private boolean letSourcesWait;
 
         @Override
         int run(Operator operator) {
@@ -157,13 +127,8 @@ public final class UpgradeCommand extends OperatorCommand {
                         before,
                         "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
             } else {
-                RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without, letSourcesWait);
-                output.print(after, () -> {
-                    output.line("The cluster is now at level " + after.level() + ".");
-                    output.line(SOURCES);
-                    output.line(DEVICE_EVENTS);
-                    output.line(OLD_CALLS);
-                });
+                RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without);
+                output.print(after, "The cluster is now at level " + after.level() + ".");
             }
             return 0;
         }

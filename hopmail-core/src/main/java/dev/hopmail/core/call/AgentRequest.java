@@ -249,8 +249,8 @@ public sealed interface AgentRequest extends Request {
      * @param after a position that must have been saved first, or {@link SourceMark#NONE}
      * @param createAs the type with which to create the agent if its name is free, or empty
      * @param byAdmin whether it needs no grant for that. The leader that takes the call sets it
-     * @param byHost whether they are a device's events. That leader sets it too. Until then, see {@link #withheld}
-     * @param declared null if the source has declared nothing, and below level 8
+     * @param byHost whether they are a device's events. That leader sets it too
+     * @param declared null if the source has declared nothing
      */
     @Tag(20)
     record Ingest(
@@ -280,19 +280,6 @@ public sealed interface AgentRequest extends Request {
         /** The same records, under that name and declaration. */
         public Ingest as(String name, @Nullable Declaration said) {
             return new Ingest(name, era, after, createAs, byAdmin, letters, byHost, said);
-        }
-
-        /**
-         * The same records, of a source that has a declaration but may not send it below level 8. No component may be added
-         * there, so the word travels in one that every leader overwrites.
-         */
-        public Ingest withholding() {
-            return new Ingest(source, era, after, createAs, byAdmin, letters, true, null);
-        }
-
-        /** Whether it was sent by {@link #withholding}. Only before {@link #by}. */
-        public boolean withheld() {
-            return byHost && declared == null;
         }
 
         public Ingest inEra(long number) {

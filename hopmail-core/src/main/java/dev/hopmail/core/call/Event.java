@@ -10,9 +10,4 @@ package dev.hopmail.core.call;
 public record Event(long micros, String server, String kind, String subject, String text) {
     /** The kind with which a client ends a list that may lack events. It has no server and no subject. */
     public static final String INCOMPLETE = "incomplete";
-
-    /** Below level 8, the kinds that say whether a source's latest records came with a declaration. */
-    public static final String SOURCE_UNDECLARED = "source-undeclared";
-
-    public static final String SOURCE_DECLARED = "source-declared";
 }

@@ -5,7 +5,6 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +37,7 @@ final class ClientCarrier implements SourceWriters.Carrier {
     @Override
     public void stalled(String source, String agent, long nanos) {
         List<String> line = List.of(source, agent);
-        if (Feature.SOURCE_EPOCHS.existsAt(env.levels().known()) && (told.size() < MOST_TOLD || told.contains(line))) {
+        if (told.size() < MOST_TOLD || told.contains(line)) {
             told.add(line);
             ServerRequest word = new ServerRequest.RecordsWait(source, agent, Math.max(1, nanos / 1_000));
             var _ = tell(new Attempt.HomeOf(agent), word)
@@ -50,8 +49,7 @@ final class ClientCarrier implements SourceWriters.Carrier {
 
     @Override
     public void unstalled(String source, String agent) {
-        if (told.remove(List.of(source, agent))
-                && Feature.SOURCE_EPOCHS.existsAt(env.levels().known())) {
+        if (told.remove(List.of(source, agent))) {
             ServerRequest word = new ServerRequest.RecordsWait(source, agent, 0);
             var _ = tell(new Attempt.HomeOf(agent), word);
             var _ = tell(new Attempt.Leader(ClusterMap.ROSTER), word);

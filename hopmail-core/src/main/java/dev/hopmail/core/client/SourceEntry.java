@@ -91,9 +91,8 @@ final class SourceEntry {
         end(receipt(failure), receipt(failure));
     }
 
-    /** {@code epochKnown} is false if the agent judged it without its epoch, as below level 8. */
-    void settle(Fate fate, @Nullable Gap gap, boolean epochKnown) {
-        end(receiptOf(fate, gap, epochKnown), receiptOf(fate == Fate.SAVED ? Fate.DUPLICATE : fate, gap, epochKnown));
+    void settle(Fate fate, @Nullable Gap gap) {
+        end(receiptOf(fate, gap), receiptOf(fate == Fate.SAVED ? Fate.DUPLICATE : fate, gap));
     }
 
     private void end(Receipt first, Receipt ofRepeats) {
@@ -103,11 +102,12 @@ final class SourceEntry {
         }
     }
 
-    private Receipt receiptOf(Fate fate, @Nullable Gap gap, boolean epochKnown) {
+    private Receipt receiptOf(Fate fate, @Nullable Gap gap) {
         return switch (fate) {
             case SAVED -> acknowledged(Receipt.Status.SAVED, gap);
             case DUPLICATE -> acknowledged(Receipt.Status.DUPLICATE, gap);
-            case PRESUMED_DUPLICATE, UNPROVEN -> ofUncompared(fate, gap, epochKnown);
+            // The source has declared that its positions never start again in this epoch.
+            case PRESUMED_DUPLICATE, UNPROVEN -> acknowledged(Receipt.Status.DUPLICATE, gap);
             case REUSED -> passed(Receipt.Status.REFUSED, Problem.NUMBER_REUSED, "never had this record" + RESTARTS);
             case DOUBTFUL -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, CANNOT_TELL + RESTARTS);
             case REPORTED_ELSEWHERE ->
@@ -127,24 +127,6 @@ final class SourceEntry {
         return gap == null
                 ? new Receipt(status, position(), null, "")
                 : new Receipt(status, position(), null, record.agent() + " has missed " + gap.text(), gap.missed());
-    }
-
-    /** Only a cluster below level 8 judges a record without its declaration, or without its log's epoch. */
-    private Receipt ofUncompared(Fate fate, @Nullable Gap gap, boolean epochKnown) {
-        boolean declared = id.options().declaresRestarts();
-        if (declared && epochKnown) {
-            return acknowledged(Receipt.Status.DUPLICATE, gap);
-        } else if (declared || (fate == Fate.PRESUMED_DUPLICATE && letter.micros() != SourceLetter.NO_TIME)) {
-            return new Receipt(
-                    Receipt.Status.DUPLICATE,
-                    position(),
-                    null,
-                    "its position is too old for its content to be compared");
-        }
-        return passed(
-                Receipt.Status.UNKNOWN,
-                Problem.TOO_OLD,
-                CANNOT_TELL + "; declare that its source never restarts, or give its boot or epoch");
     }
 
     private Receipt passed(Receipt.Status status, Problem problem, String verdict) {

@@ -6,7 +6,7 @@ import dev.hopmail.core.source.Epoch;
 /**
  * What the records of one call have in common.
  *
- * @param declaresRestarts whether the source has said how its positions go on. If not, its records are taken only below level 8
+ * @param declaresRestarts whether the source has said how its positions go on. If not, its records are refused
  * @param createAs the type with which to create the agent, or empty
  */
 record SourceOptions(Declaration declaration, boolean declaresRestarts, String createAs) {

@@ -8,8 +8,6 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
-import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.source.Epoch;
 import dev.hopmail.core.source.Fate;
 import dev.hopmail.core.source.Gap;
@@ -24,7 +22,6 @@ import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,32 +160,14 @@ final class SourceWriter {
         }
         SourceEntry.Id first = queue.getFirst().id();
         SourceOptions options = first.options();
-        boolean withheld = withholds(options);
+
         AgentRequest.Ingest ingest = new AgentRequest.Ingest(
                 key.source(), key.era(), first.after(), options.createAs(), false, nextLetters());
         sentNanos = env.nanos();
-        var _ = carry(withheld ? ingest.withholding() : ingest, options)
-                .whenComplete((answer, thrown) -> answered(options, withheld, answer, thrown));
-    }
-
-    private CompletableFuture<Answer> carry(AgentRequest.Ingest ingest, SourceOptions options) {
-        if (options.declaresRestarts()) {
-            return carrier.carry(
-                    key.agent(), ingest.withheld() ? ingest : ingest.as(key.source(), options.declaration()));
-        } else if (options.declaration().counts()) {
-            // A cluster below level 8 would take the records, and never hear of their counter.
-            ServerAnswer.Refused refusal = SourceChecks.undeclared(key.source());
-            return CompletableFuture.failedFuture(new HopmailException(refusal.problem(), refusal.detail()));
-        }
-        return carrier.carry(key.agent(), ingest);
-    }
-
-    /** Below level 8 records go by their positions alone. A client that has reached no server yet tries with the declaration. */
-    private boolean withholds(SourceOptions options) {
-        int level = env.levels().known();
-        boolean hasEpochs = Feature.SOURCE_EPOCHS.existsAt(
-                level == 0 ? env.levels().release().newest() : level);
-        return !hasEpochs && options.declaresRestarts() && options.declaration().needsOnlyPositions();
+        var _ = carrier.carry(
+                        key.agent(),
+                        options.declaresRestarts() ? ingest.as(key.source(), options.declaration()) : ingest)
+                .whenComplete(this::answered);
     }
 
     private List<SourceLetter> nextLetters() {
@@ -214,11 +193,10 @@ final class SourceWriter {
         return letters;
     }
 
-    private void answered(
-            SourceOptions options, boolean withheld, @Nullable Answer answer, @Nullable Throwable thrown) {
+    private void answered(@Nullable Answer answer, @Nullable Throwable thrown) {
         HopmailException failure;
         if (answer instanceof AgentAnswer.Ingested ingested) {
-            settle(ingested, !withheld || options.declaration().epoch().isOnly());
+            settle(ingested);
             ServerAnswer.Refused hindrance = ingested.hindrance();
             failure = hindrance == null ? null : new HopmailException(hindrance.problem(), hindrance.detail());
         } else {
@@ -227,7 +205,7 @@ final class SourceWriter {
         if (failure == null || failure.problem() != Problem.TIMEOUT) {
             unstall();
         }
-        if (failure == null || (failure.problem() == Problem.CONFLICT && withheld != withholds(options))) {
+        if (failure == null) {
             pauseNanos = FIRST_PAUSE_NANOS;
             sendBatch();
         } else {
@@ -242,7 +220,7 @@ final class SourceWriter {
         }
     }
 
-    private void settle(AgentAnswer.Ingested ingested, boolean epochKnown) {
+    private void settle(AgentAnswer.Ingested ingested) {
         agentUnknown = false;
         // An answer may come after its records were abandoned.
         for (Fate fate : ingested.fates()
@@ -256,7 +234,7 @@ final class SourceWriter {
                 place.predecessorsIn(givenUp).clear();
                 givenUp.remove(place);
             }
-            entry.settle(fate, gapBefore(entry, ingested.gaps()), epochKnown);
+            entry.settle(fate, gapBefore(entry, ingested.gaps()));
         }
     }
 

@@ -2,7 +2,6 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,14 +25,14 @@ final class ClockGreetings {
 
     /** Precedes each of the log's frames. */
     void greet(String member, @Nullable Link link) {
-        if (link != null && env.levels().has(Feature.LOST_TIME) && !link.equals(greeted.put(member, link))) {
+        if (link != null && !link.equals(greeted.put(member, link))) {
             link.send(clockFor.apply(member));
         }
     }
 
     /** Whether all are to be greeted again now. Followers have nothing else to say to each other, but any two may be a majority. */
     boolean renew() {
-        if (env.nanos() - repeatedAt < REPEAT_NANOS || !env.levels().has(Feature.LOST_TIME)) {
+        if (env.nanos() - repeatedAt < REPEAT_NANOS) {
             return false;
         }
         repeatedAt = env.nanos();

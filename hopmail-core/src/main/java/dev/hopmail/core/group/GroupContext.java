@@ -175,9 +175,6 @@ public interface GroupContext<R> {
         return connected(depot);
     }
 
-    /** Notes, below level 8, whether a source's records came with word of a declaration. */
-    default void sawSource(String source, boolean declared) {}
-
     /** Only a member that reports its status need keep one. */
     default SourceWaits sourceWaits() {
         return new SourceWaits(env());

@@ -6,7 +6,6 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Seen;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.List;
@@ -240,8 +239,7 @@ final class Leaders {
     private boolean fits(Leader leader, long bytes, long usedBytes) {
         return bytes <= SMALL_BYTES
                 || usedBytes + bytes <= leader.grant.mailBytes()
-                || bytes <= context.headroom().inboundBytes() / leaders.size()
-                || !context.env().levels().has(Feature.RECEIVER_CREDIT);
+                || bytes <= context.headroom().inboundBytes() / leaders.size();
     }
 
     void askedForCredit(int group, long bytes) {

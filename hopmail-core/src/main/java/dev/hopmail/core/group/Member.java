@@ -28,7 +28,6 @@ import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -84,7 +83,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Strangers strangers;
     private final ClockGreetings greetings;
     private final SourceWaits sourceWaits;
-    private final SourceSightings sourceSightings;
+
     private final CrossCheck crossCheck;
     private final HostTraffic hostTraffic = new HostTraffic(this::afterIntakeCommits);
     private final BackupDesk backups;
@@ -134,7 +133,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.greetings = new ClockGreetings(env, log::clockFor);
         this.strangers = new Strangers(this, log);
         sourceWaits = new SourceWaits(env);
-        sourceSightings = new SourceSightings(env, server);
+
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
         this.health = new GroupHealth(this, log, peers, this::label);
@@ -212,8 +211,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                     .filter(member -> !member.equals(server))
                     .forEach(member -> greetings.greet(member, peers.linkTo(peers.peer(member, group))));
         }
-        // The release before would hold every frame for a gap that it was told of, commands and hops too.
-        if (gathering.reviewDue(env.nanos()) && env.levels().has(Feature.CADENCE)) {
+
+        if (gathering.reviewDue(env.nanos())) {
             gathering.review(
                     env.nanos(),
                     env.busyNanos(),
@@ -474,8 +473,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (freeze.holds()) {
             return;
         } else if (ofEvents) {
-            answer.accept(new ServerAnswer.Events(Stream.concat(events.latest().stream(), sourceSightings.events())
-                    .toList()));
+            answer.accept(new ServerAnswer.Events(List.copyOf(events.latest())));
         } else {
             service.depotStatus(depot -> answer.accept(status(depot)));
         }
@@ -548,11 +546,6 @@ public final class Member<R> implements Node, GroupContext<R> {
             named.put(counter.name(), counters[counter.ordinal()]);
         }
         return named;
-    }
-
-    @Override
-    public void sawSource(String source, boolean declared) {
-        sourceSightings.saw(source, declared);
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -65,9 +64,7 @@ public final class BundleReader {
     }
 
     private CompletableFuture<byte[]> fetch(long version, int offset) {
-        if (!env.levels().has(Feature.THIN_LINES)) {
-            return timed(new SupervisorRequest.FetchPiece(version, offset / Bundle.PIECE_BYTES), offset);
-        }
+
         if (slicesUntilProbe-- > 0) {
             return timed(new SupervisorRequest.FetchSlice(version, offset, sliceBytes), offset);
         }
@@ -84,10 +81,7 @@ public final class BundleReader {
         CompletableFuture<Answer> call = caller.call(request, TIMEOUT);
         return call.thenApply(answer -> {
             long tookNanos = env.nanos() - askedNanos;
-            if (answer instanceof RosterAnswer.Piece piece) {
-                pauseAfter(tookNanos, piece.bytes().length);
-                return piece.from(offset, Bundle.PIECE_BYTES);
-            }
+
             byte[] bytes = ((RosterAnswer.Slice) answer).bytes();
             leastNanos = Math.min(leastNanos, tookNanos);
             long busyNanos = tookNanos - Math.min(leastNanos, earlierLeastNanos);

@@ -10,7 +10,6 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -402,7 +401,7 @@ final class DepotLinks {
 
     private HostFrame.Beat beatFor(District known, Line line, long timersHeldMicros, boolean wantsTime) {
         long asked = uplink != null && uplink.equals(line.link) ? renewal.getAsLong() : 0;
-        boolean tellsOfDevices = line.link != null && Feature.EVENT_SPOOL.existsAt(line.link.level());
+
         return new HostFrame.Beat(
                 env.micros(),
                 known.version(),
@@ -416,8 +415,8 @@ final class DepotLinks {
                 seen.of(era(), line.depot),
                 line.restBeats > 0 && !line.led,
                 line.quiet ? Math.max(0, line.restBeats) : 0,
-                tellsOfDevices ? eventsLost.getAsLong() : 0,
-                tellsOfDevices ? unreachable.get() : "");
+                eventsLost.getAsLong(),
+                unreachable.get());
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */
@@ -494,10 +493,7 @@ final class DepotLinks {
         Line leader = answeringLeader();
         for (Line line : lines) {
             boolean rests = leader != null && line != leader && line.depot == leader.depot;
-            boolean quiet = (rests || (line == leader && idle))
-                    && mayKeepQuiet()
-                    && line.link != null
-                    && Feature.THIN_LINES.existsAt(line.link.level());
+            boolean quiet = (rests || (line == leader && idle)) && mayKeepQuiet() && line.link != null;
             boolean spared = (rests || quiet)
                     && quiet == line.quiet
                     && !wantsTime

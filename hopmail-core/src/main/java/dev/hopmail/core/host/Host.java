@@ -9,7 +9,6 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
@@ -216,7 +215,7 @@ public final class Host implements Node {
                     scheduler.checkHandlers();
                     loader.beat();
                     tellOfCanary();
-                    offerHoldsIfOwed();
+
                     tellOfCrash();
                 }));
     }
@@ -299,7 +298,7 @@ public final class Host implements Node {
             stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
         }
         offeredNanos = commandLeases.ask();
-        link.send(interlock.holds.offer(newTerm, pairs, env.eras().own().number(), link.level()));
+        link.send(interlock.holds.offer(newTerm, pairs, env.eras().own().number()));
     }
 
     private void stopGuests(int from, int to, long[] pairs) {
@@ -410,18 +409,10 @@ public final class Host implements Node {
 
     private void syncHolds() {
         interlock.holds.sync(digest -> {
-            if (digest != 0 && Feature.HOLDS.existsAt(level())) {
+            if (digest != 0) {
                 send(new HostFrame.HoldsSynced(digest));
             }
         });
-    }
-
-    private void offerHoldsIfOwed() {
-        Link link = uplink;
-        if (link != null && inSession && interlock.holds.owesOffer(link.level())) {
-            link.close();
-            closed(link);
-        }
     }
 
     private void keep(BitSet kept) {

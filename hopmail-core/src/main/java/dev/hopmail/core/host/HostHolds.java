@@ -2,7 +2,6 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.hold.HoldSet;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.List;
@@ -19,7 +18,6 @@ final class HostHolds {
     private final HoldSet present = new HoldSet();
     private final HoldSet earlier = new HoldSet();
     private long era;
-    private boolean offeredEarlier;
 
     HostHolds(CommandLog log, CommandStore.@Nullable Held kept) {
         this.log = log;
@@ -43,27 +41,19 @@ final class HostHolds {
         return present.digest();
     }
 
-    HostFrame.Offer offer(long term, long[] pairs, long ownEra, int level) {
-        offeredEarlier = Feature.HOLDS.existsAt(level);
-        if (era != ownEra || !offeredEarlier) {
+    HostFrame.Offer offer(long term, long[] pairs, long ownEra) {
+        if (era != ownEra) {
             present.remove(Hold.RESTORE);
             present.all().forEach(earlier::add);
             present.clear();
             era = ownEra;
         }
-        return new HostFrame.Offer(term, pairs, digest(), offeredEarlier ? earlier.all() : List.of());
-    }
-
-    /** Whether only another offer can hand over its earlier holds, as after a restore to a level that had none. */
-    boolean owesOffer(int level) {
-        return !earlier.isEmpty() && Feature.HOLDS.existsAt(level);
+        return new HostFrame.Offer(term, pairs, digest(), earlier.all());
     }
 
     /** Takes the depot's answer to the offer, which is null if the host has just those that it needs. */
     void begin(@Nullable List<Hold> holds) {
-        if (offeredEarlier) {
-            earlier.clear();
-        }
+        earlier.clear();
         if (holds != null) {
             present.clear();
             holds.forEach(present::add);

@@ -16,7 +16,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
@@ -80,7 +79,7 @@ final class Inlets {
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
         this.sources = new SourceWriters(env, this::carry, MOST_WAITING_BYTES, this::handOver, this::report);
-        this.spool = new EventSpool(env, disk, host + "/spool/", this::carrySpooled, this::handOver, this::warn);
+        this.spool = new EventSpool(env, disk, host + "/spool/", this::carry, this::handOver, this::warn);
     }
 
     /** Before any session, so that a host that is cut off listens to its devices. */
@@ -138,13 +137,6 @@ final class Inlets {
         return unreachable.isEmpty() ? "" : Names.summary(List.copyOf(unreachable));
     }
 
-    private CompletableFuture<Answer> carrySpooled(String agent, AgentRequest.Ingest ingest) {
-        return uplink == null || Feature.EVENT_SPOOL.existsAt(uplink.level())
-                ? carry(agent, ingest)
-                : CompletableFuture.failedFuture(
-                        new HopmailException(Problem.OVERLOADED, "the cluster's upgrade is not finalised"));
-    }
-
     private synchronized boolean handOver(Runnable task) {
         if (!ended) {
             handed.add(task);
@@ -169,15 +161,13 @@ final class Inlets {
         pending.put(id, answer);
         env.schedule(
                 PATIENCE_NANOS + PATIENCE_NANOS_A_BYTE * (uplink.backlogBytes() + ingest.bytes()), () -> expire(id));
-        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, named(ingest.inEra(era), uplink)), null));
+        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, named(ingest.inEra(era))), null));
         return answer;
     }
 
-    /** Writers know a device as {@code HOST/CONNECTOR/DEVICE}, which is also its source's name below level 8. */
-    private static AgentRequest.Ingest named(AgentRequest.Ingest ingest, Link link) {
-        if (!Feature.SOURCE_EPOCHS.existsAt(link.level())) {
-            return ingest;
-        }
+    /** Writers know a device as {@code HOST/CONNECTOR/DEVICE}, which is also its source's name in marks from before level 8. */
+    private static AgentRequest.Ingest named(AgentRequest.Ingest ingest) {
+
         Declaration declared = ingest.declared();
         return ingest.as(deviceSource(ingest.source()), declared == null ? null : declared.formerly(ingest.source()));
     }

@@ -20,7 +20,6 @@ import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.mail.Spawn;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.step.MarkedMail;
 import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.Action;
@@ -748,7 +747,7 @@ final class LiveTurn implements Turn {
                 read ? "" : step.describe(guest, true),
                 guest.bundle);
         record(act);
-        if (limit != null && Feature.DECLARED_DEADLINES.existsAt(context.level().getAsInt())) {
+        if (limit != null) {
             record(new Action.Within(-context.clock().correctionMicros()));
             gaveDuration |= !read;
         }

@@ -5,7 +5,6 @@ import dev.hopmail.core.link.OutboundStream.Phase;
 import dev.hopmail.core.link.RelayFrame.Contents;
 import dev.hopmail.core.link.RelayFrame.Sealed;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.RelayBoard;
@@ -311,7 +310,7 @@ final class Relaying {
     }
 
     private void probe(long now) {
-        boolean wanted = now - wantedAt < UNWANTED_NANOS && env.levels().has(Feature.RELAYS);
+        boolean wanted = now - wantedAt < UNWANTED_NANOS;
         List<String> candidates = wanted ? board.plan().candidates() : List.of();
         health.compare(candidates);
         for (String relay : candidates) {

@@ -2,7 +2,6 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.log.ClockNotes.Offset;
 import dev.hopmail.core.log.LogFrame.Clock;
-import dev.hopmail.core.node.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -106,8 +105,7 @@ final class LostTime {
     }
 
     private void save() {
-        if (replica.env.levels().has(Feature.LOST_TIME)) {
-            replica.storage.leaveClockNotes(new ClockNotes(clock, List.copyOf(offsets.values())));
-        }
+
+        replica.storage.leaveClockNotes(new ClockNotes(clock, List.copyOf(offsets.values())));
     }
 }

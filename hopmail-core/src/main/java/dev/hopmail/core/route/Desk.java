@@ -60,7 +60,7 @@ public final class Desk {
             ticket = new Ticket(ticket.group(), ticket.session(), id, caller.name(), granted);
         }
         if (op instanceof AgentRequest.Ingest ingest) {
-            context.sawSource(ingest.source(), ingest.withheld());
+
             op = ingest.by(caller);
             context.sourceWaits().asked(ticket.session(), id, new SourceWaits.Line(ingest.source(), request.agent()));
         }
@@ -71,12 +71,7 @@ public final class Desk {
         try {
             Limits.checkName("an agent's", request.agent());
             if (request.op() instanceof AgentRequest.Ingest ingest) {
-                return SourceChecks.refusal(
-                        caller,
-                        ingest,
-                        context.env().eras().own(),
-                        context.env().levels().current(),
-                        context.topology());
+                return SourceChecks.refusal(caller, ingest, context.env().eras().own(), context.topology());
             }
             if (request.op() instanceof AgentRequest.LaneOp op) {
                 if (!caller.owns(Limits.checkName("a sender's", op.sender()))) {

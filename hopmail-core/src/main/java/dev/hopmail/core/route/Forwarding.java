@@ -3,7 +3,6 @@ package dev.hopmail.core.route;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Feature;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ public final class Forwarding {
             return false;
         }
         context.send(group, next);
-        if (next.body() instanceof Body.Mail mail && context.env().levels().has(Feature.RECEIVER_CREDIT)) {
+        if (next.body() instanceof Body.Mail mail) {
             note(
                     mail.origin().depot(),
                     new RouteFrame.Forwarded.Leg(

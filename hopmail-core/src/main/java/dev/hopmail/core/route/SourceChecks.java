@@ -7,7 +7,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
@@ -20,7 +19,7 @@ public final class SourceChecks {
 
     /** Links join one era only, so records that enter in the right one are judged in it. */
     static ServerAnswer.@Nullable Refused refusal(
-            Identity caller, AgentRequest.Ingest ingest, Era era, int level, Topology topology) {
+            Identity caller, AgentRequest.Ingest ingest, Era era, Topology topology) {
         String source = Limits.checkName("a source's", ingest.source());
         Declaration declared = ingest.declaration();
         declared.epoch().check();
@@ -30,7 +29,6 @@ public final class SourceChecks {
             throw new IllegalArgumentException("only a host's own events have a former name");
         }
         if (caller.role() == Identity.Role.HOST
-                && Feature.SOURCE_EPOCHS.existsAt(level)
                 && ingest.declared() != null
                 && declared.formerName().isEmpty()) {
             return new ServerAnswer.Refused(
@@ -63,8 +61,8 @@ public final class SourceChecks {
             Limits.checkText("a type's", ingest.createAs());
         }
         ingest.letters().forEach(SourceChecks::check);
-        if (ingest.declared() == null && Feature.SOURCE_EPOCHS.existsAt(level)) {
-            return ingest.withheld() ? sentBelowLevel8(source) : undeclared(source);
+        if (ingest.declared() == null) {
+            return undeclared(source);
         }
         return null;
     }
@@ -76,7 +74,7 @@ public final class SourceChecks {
                 "the source " + source
                         + " has not declared how its positions go on, so a new record could pass for an old one;"
                         + " say that it never restarts (neverRestarts), or give its boot or epoch."
-                        + " A bridge of 0.6.0 must be upgraded. See docs/recipes/sources.md");
+                        + "  A bridge of 0.6.0 must be upgraded. See docs/recipes/sources.md");
     }
 
     /** Its sender learns the level with this answer, and sends the records again with any declaration. */

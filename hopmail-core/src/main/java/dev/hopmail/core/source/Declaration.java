@@ -33,11 +33,6 @@ public record Declaration(Epoch epoch, long countsFrom, String formerName, boole
         return new Declaration(epoch, countsFrom, formerName, true);
     }
 
-    /** Whether the rules below level 8 do all that it asks, apart from telling a log's epochs apart. */
-    public boolean needsOnlyPositions() {
-        return !epoch.isBoot() && in(Epoch.ONLY).equals(NEVER_RESTARTS);
-    }
-
     /** At least its encoded size. */
     public int bytes() {
         return 4 * Long.BYTES + 3 * (epoch.boot().length() + formerName.length());

@@ -2,7 +2,6 @@ package dev.hopmail.core.supervisor;
 
 import dev.hopmail.core.group.Slowness;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -44,7 +43,7 @@ final class VitalsReports {
         } else if (beats == 0) {
             readings.keySet().retainAll(groups);
             // A cold server is slow until its code has been compiled, and only among many does a worse one stand out.
-            if ((large || !env.warmingUp()) && env.levels().has(Feature.PLANNED_LEADERS)) {
+            if (large || !env.warmingUp()) {
                 toRoster.accept(vitals(lineNanos, abroadNanos, large));
             }
             lateness = new LongSummaryStatistics();

@@ -3,7 +3,6 @@ package dev.hopmail.core.supervisor;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.group.ServerHealth;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.HashMap;
@@ -59,9 +58,8 @@ public final class Watchdog {
     }
 
     Verdict beat(Set<Integer> groups, Map<String, String> addresses) {
-        if (env.levels().has(Feature.HEALTH_CHECKS)) {
-            dials.forEach((name, dial) -> dial.beat(addresses.getOrDefault(name, "")));
-        }
+
+        dials.forEach((name, dial) -> dial.beat(addresses.getOrDefault(name, "")));
         stuckElsewhere.keySet().removeAll(those(DialCheck::silent));
         countHandshakes();
         ServerHealth others = new ServerHealth(
@@ -94,7 +92,7 @@ public final class Watchdog {
 
     /** Whether this server is taking in many callers, so that one which must wait has not been shut out. */
     boolean crowded() {
-        return crowded && env.levels().has(Feature.HEALTH_CHECKS);
+        return crowded;
     }
 
     /** On the member's thread. */
@@ -119,7 +117,7 @@ public final class Watchdog {
 
     /** For the other servers, whose members can still answer a request for status. */
     List<Integer> stuckToReport() {
-        return env.levels().has(Feature.HEALTH_CHECKS) ? stuck : List.of();
+        return stuck;
     }
 
     /** True if that answers one of its own dials, and so says nothing of the line's round trip. */

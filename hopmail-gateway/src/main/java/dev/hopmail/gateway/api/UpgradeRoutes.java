@@ -31,11 +31,11 @@ final class UpgradeRoutes {
     }
 
     private static void finalise(Call call) {
-        Fields body = call.body("level", "without", "letSourcesWait");
+        Fields body = call.body("level", "without");
         long level = body.integer("level");
         body.require(level > 0 && level == (int) level, "level", "a level");
         List<String> without = body.has("without") ? body.texts("without") : List.of();
-        boolean letSourcesWait = body.has("letSourcesWait") && body.bool("letSourcesWait");
-        call.answer(new Upgrades(call.operator(level, without)).finalise((int) level, without, letSourcesWait));
+
+        call.answer(new Upgrades(call.operator(level, without)).finalise((int) level, without));
     }
 }

@@ -125,12 +125,6 @@ public final class Bundles {
         return RefusedFormats.in(jar);
     }
 
-    /** The same for the active bundle. */
-    public static List<String> warningsOfActive(Operator operator) {
-        long active = ((RosterAnswer.Bundles) operator.ask(new RosterRequest.ListBundles())).active();
-        return active == 0 ? List.of() : Download.examine(operator, active, RefusedFormats::in);
-    }
-
     public RosterAnswer.Bundles activate(long version) {
         if (!dropSteps) {
             operator.prepare(() -> requireAwaitedSteps(version));

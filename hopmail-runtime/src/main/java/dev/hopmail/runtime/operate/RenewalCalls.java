@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.SupervisorCaller;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
@@ -16,9 +15,7 @@ public record RenewalCalls(Network network, List<String> servers) implements Una
 
     @Override
     public byte[] apply(byte[] publicKey) {
-        if (!network.levels().has(Feature.HOST_RENEWALS)) {
-            throw new IllegalStateException("it has not heard from a cluster whose upgrade is finalised");
-        }
+
         try (NodeLoop loop = network.loop("renewal")) {
             SupervisorCaller caller = new SupervisorCaller(loop, servers);
             loop.start(caller);

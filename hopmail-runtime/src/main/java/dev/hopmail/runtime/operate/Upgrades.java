@@ -1,10 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Problem;
-import dev.hopmail.core.client.UndeclaredSource;
-import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.List;
@@ -27,35 +22,9 @@ public final class Upgrades {
         return (RosterAnswer.Processes) operator.ask(new RosterRequest.ListProcesses(after, limit, below));
     }
 
-    /** Those whose records would be refused at level 8, as far as the running servers have seen. */
-    public List<UndeclaredSource> undeclaredSources() {
-        return UndeclaredSource.among(operator.events());
-    }
-
-    /**
-     * Does nothing if the cluster has that level already.
-     *
-     * @param letSourcesWait whether to go on in spite of {@link #undeclaredSources}
-     */
-    public RosterAnswer.Upgrade finalise(int level, List<String> without, boolean letSourcesWait) {
-        if (!letSourcesWait
-                && Feature.SOURCE_EPOCHS.existsAt(level)
-                && !Feature.SOURCE_EPOCHS.existsAt(progress().level())) {
-            refuseFor(undeclaredSources());
-        }
+    /** Does nothing if the cluster has that level already. */
+    public RosterAnswer.Upgrade finalise(int level, List<String> without) {
         operator.ask(new RosterRequest.Finalize(level, without));
         return progress();
-    }
-
-    private static void refuseFor(List<UndeclaredSource> sources) {
-        if (!sources.isEmpty()) {
-            throw new HopmailException(
-                    Problem.CONFLICT,
-                    "these sources have not declared how their positions go on, so level 8 would refuse their records: "
-                            + Names.summary(
-                                    sources.stream().map(UndeclaredSource::text).toList())
-                            + ". Declare them first, as docs/recipes/sources.md says. If only bridges of 0.6.0 and retired programs"
-                            + " are left, add --let-sources-wait (letSourcesWait over HTTP), and then upgrade the bridges");
-        }
     }
 }

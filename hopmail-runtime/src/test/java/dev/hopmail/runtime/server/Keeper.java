@@ -20,7 +20,9 @@ public final class Keeper implements Agent {
         switch (words[0]) {
             case "tell" -> turn.send(words[1], "told");
             case "wait" -> turn.setTimer("bell", Duration.ofSeconds(Long.parseLong(words[1])));
-            case "open" -> turn.effect(Effect.of(KeptCluster.CONNECTOR, words[1], "open"));
+            case "open" ->
+                turn.effect(Effect.at(turn.host(), KeptCluster.CONNECTOR, words[1], "open")
+                        .withoutDeadline());
             case "hop" -> turn.hop(words[1]);
             case "ask" -> turn.reply("answer");
             default -> {}

@@ -6,7 +6,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.node.Failover;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -43,9 +42,7 @@ public final class Deadlines extends Checker {
 
     private enum Kind {
         INSTANT,
-        DURATION,
-        /** A duration from before the upgrade was finalised everywhere, which may have been stored as an instant. */
-        EITHER
+        DURATION
     }
 
     /** @param lagNanos how far {@code turn.now()} was behind the true start of its turn */
@@ -82,14 +79,8 @@ public final class Deadlines extends Checker {
         long claimed = (SimMachine.trueMicros(world) / 1_000 - from.toEpochMilli()) * World.MILLI;
         long lag = claimed - (world.now() - turnBeganNanos);
         noteCluster();
-        Kind kind = instant ? Kind.INSTANT : (finalised() ? Kind.DURATION : Kind.EITHER);
+        Kind kind = instant ? Kind.INSTANT : Kind.DURATION;
         proposed.put(command, new Allowance(kind, world.now(), turnBeganNanos, lag, nanos));
-    }
-
-    private boolean finalised() {
-        return machines.values().stream()
-                .flatMap(machine -> Stream.ofNullable(machine.process()))
-                .allMatch(process -> process.levels().has(Feature.DECLARED_DEADLINES));
     }
 
     /** The time that must not be past that command's deadline. Wrong clocks put a duration's off by as much as they have differed. */

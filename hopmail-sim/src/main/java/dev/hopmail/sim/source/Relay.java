@@ -1,17 +1,13 @@
 package dev.hopmail.sim.source;
 
 import dev.hopmail.api.Connector;
-import dev.hopmail.client.Problem;
-import dev.hopmail.client.Source;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads a device's buffer, at its own host and at a standby at once. Below level 8 it gives each boot a source of its own, and
- * it goes on so until its host restarts or the agent refuses that.
+ * Reads a device's buffer, at its own host and at a standby at once.
  */
 final class Relay implements Connector {
     static final String DEVICE = "relay";
@@ -43,34 +39,18 @@ final class Relay implements Connector {
             });
             return;
         }
-        boolean declares = !device.mayBeDoubted || process.levels().has(Feature.SOURCE_EPOCHS);
-        Reader reader = new Reader(
+
+        var _ = new Reader(
                 world,
                 device,
                 process.eras().own().number(),
-                (boot, _, record) ->
-                        sourceOf(inlet, "b" + boot, declares, ownLife).send(record),
+                (boot, _, record) -> inlet.source(DEVICE)
+                        .boot("b" + boot)
+                        .counting(1)
+                        .creating(Sink.TYPE)
+                        .send(record),
                 0,
                 () -> process.alive() && life == ownLife);
-        if (!declares) {
-            var _ = reader.endingEachEpoch();
-        }
-    }
-
-    private Source sourceOf(Inlet inlet, String boot, boolean declares, int ownLife) {
-        if (declares) {
-            return inlet.source(DEVICE).boot(boot).counting(1).creating(Sink.TYPE);
-        }
-        return inlet.source(DEVICE + "/" + boot)
-                .neverRestarts()
-                .creating(Sink.TYPE)
-                .retrying((_, failure) -> {
-                    if (failure.problem() == Problem.CONFLICT && life == ownLife) {
-                        world.reach("a boot's former name was refused");
-                        start(inlet);
-                    }
-                    return true;
-                });
     }
 
     @Override

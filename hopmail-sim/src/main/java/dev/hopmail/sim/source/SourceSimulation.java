@@ -99,7 +99,7 @@ public final class SourceSimulation {
         new DepotsAgree(cluster).start();
         RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
         upgrades = cluster.servers().getFirst().machine().release().equals(RollingUpgrade.PREVIOUS);
-        device.mayBeDoubted = upgrades;
+
         cluster.start();
         order(cluster, new RosterRequest.AssignDevices(Relay.HOSTS.getFirst(), List.of(Relay.DEVICE), false));
         if (!upgrades) {
@@ -191,8 +191,7 @@ public final class SourceSimulation {
     private void produce(List<String> hosts) {
         Topic log = dice.chance(0.7) ? topic : device;
         if (dice.chance(0.02)) {
-            // Below level 8 a log goes by its offsets alone.
-            log.beginEpoch(upgrades ? 0 : dice.between(0, 40));
+            log.beginEpoch(dice.between(0, 40));
         }
         // Among them is one that has just been told to retire.
         String agent = "sink-" + Math.max(0, retirements + dice.between(-1, 3));
@@ -304,7 +303,7 @@ public final class SourceSimulation {
         try {
             int applied =
                     await(client.read(agent)).get(Sink.countOf(log.source)).orElse(0);
-            right = (applied == acknowledged || log.mayBeDoubted) && applied == log.counts.getOrDefault(agent, 0);
+            right = applied == acknowledged && applied == log.counts.getOrDefault(agent, 0);
         } catch (HopmailException e) {
             right = e.problem() == Problem.RETIRED && handled.getOrDefault(log.source + " " + agent, 0) >= acknowledged;
         }

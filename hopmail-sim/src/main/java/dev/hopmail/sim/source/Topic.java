@@ -40,9 +40,6 @@ final class Topic {
     @Nullable
     Set<Integer> replayed;
 
-    /** Whether a reader may be told that a record may have acted, as a standby is below level 8. */
-    boolean mayBeDoubted;
-
     private final World world;
     private final boolean isDevice;
     private final List<Place> places = new ArrayList<>();
@@ -91,12 +88,10 @@ final class Topic {
         if (replayed != null) {
             replayed.add(offset);
         }
-        if (mayBeDoubted && receipt.problem() == Problem.TOO_OLD) {
-            return;
-        }
+
         int missed = entries.get(offset).index() == 0 ? 0 : place(offset).missed();
-        // Below level 8 nothing is counted.
-        if (!mayBeDoubted && receipt.status() == Receipt.Status.SAVED && receipt.missed() != missed) {
+
+        if (receipt.status() == Receipt.Status.SAVED && receipt.missed() != missed) {
             world.fail(new Violation("SourcesGaps", source + " was told " + receipt + " at " + place(offset)));
         } else if (receipt.missed() > 0) {
             world.reach("a gap was reported");

@@ -48,7 +48,7 @@ public record Step(
      * @param effect the id that an effect or a read was given, how a comparison ended, the first host of a tour, or else empty
      * @param due when its timer falls due, or its effect's deadline, by its host's clock, in milliseconds since 1970, or else 0
      * @param setAt when that was set, by the machine's clock, which no fault moves and Hopmail does not supply
-     * @param host the one that its effect or read named, unless {@link OldOrders} recorded that
+     * @param host the one that its effect or read named
      */
     public record Act(
             Errand.Verb verb,

@@ -45,7 +45,6 @@ public final class Witness implements Agent {
     public static final String TANTRUM = "thrown as the errand asked";
     public static final String POISONED = "this errand can only be skipped";
 
-    private static final boolean OLD_ORDERS = Witness.class.getResource("/" + OldOrders.MARK) != null;
     private static final int CARGO_BYTES = 500;
     private static final int TOUR_HOPS = 20;
     private static final int REPLY_CHARS = 16 << 10;
@@ -254,17 +253,15 @@ public final class Witness implements Agent {
             case COMPARE -> effectId = Sample.compareAndReplace(turn);
             case READ -> {
                 Command query = new Command(token);
-                effectId = OLD_ORDERS ? OldOrders.read(turn, task, query) : Orders.read(turn, task, query);
-                host = OLD_ORDERS ? null : Orders.host(turn, task);
+                effectId = Orders.read(turn, task, query);
+                host = Orders.host(turn, task);
                 due = turn.now().plusMillis(task.millis()).toEpochMilli();
             }
             case OPERATE, OPERATE_PLAIN -> {
                 String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
                 Command command = new Command(token);
-                effectId = OLD_ORDERS
-                        ? OldOrders.operate(turn, connector, task, command)
-                        : Orders.operate(turn, connector, task, command);
-                host = OLD_ORDERS ? null : Orders.host(turn, task);
+                effectId = Orders.operate(turn, connector, task, command);
+                host = Orders.host(turn, task);
                 if (task.millis() != 0) {
                     due = turn.now().plusMillis(task.millis()).toEpochMilli();
                 } else if (task.verb() == Errand.Verb.OPERATE_PLAIN) {

@@ -81,7 +81,7 @@ final class Upgrader {
         operator.awaitGroupsHealthy(PATIENCE);
         try {
             int level = Release.CURRENT.newest();
-            return new Upgrades(operator).finalise(level, List.of(), false).level() == level;
+            return new Upgrades(operator).finalise(level, List.of()).level() == level;
         } catch (HopmailException e) {
             if (e.problem() != Problem.CONFLICT) {
                 throw e;

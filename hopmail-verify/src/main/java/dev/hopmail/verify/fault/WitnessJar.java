@@ -1,16 +1,12 @@
 package dev.hopmail.verify.fault;
 
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.bundle.Bundles;
-import dev.hopmail.runtime.operate.Operator;
-import dev.hopmail.runtime.operate.Upgrades;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Filler;
 import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.verify.agent.Forgotten;
-import dev.hopmail.verify.agent.OldOrders;
 import dev.hopmail.verify.agent.Orders;
 import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
@@ -33,23 +29,20 @@ public final class WitnessJar {
     public static RosterAnswer.Bundles deploy(ClientNode client, long edition) throws IOException {
         Path jar = Files.createTempFile("witness-", ".jar");
         try {
-            int level = new Upgrades(new Operator(client)).progress().level();
-            return new Bundles(client)
-                    .deploy(write(jar, edition, Feature.DECLARED_DEADLINES.existsAt(level)), "witness.jar", false);
+
+            return new Bundles(client).deploy(write(jar, edition), "witness.jar", false);
         } finally {
             Files.delete(jar);
         }
     }
 
-    private static Path write(Path file, long edition, boolean declares) throws IOException {
+    private static Path write(Path file, long edition) throws IOException {
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
             jar.putNextEntry(new JarEntry("edition-" + edition));
-            if (!declares) {
-                jar.putNextEntry(new JarEntry(OldOrders.MARK));
-            }
+
             for (Class<?> outer : List.of(
                     Witness.class,
-                    declares ? Orders.class : OldOrders.class,
+                    Orders.class,
                     Errand.class,
                     Step.class,
                     Flood.class,

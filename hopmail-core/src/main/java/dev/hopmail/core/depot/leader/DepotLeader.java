@@ -42,7 +42,6 @@ import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.depot.leader.host.MailboxRoom;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Rests;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -499,7 +498,7 @@ public final class DepotLeader implements DepotEvents {
         if (turnsAway(uplink, frame instanceof HostFrame.Beat)) {
             return;
         }
-        obey(uplink, HostFrameGuard.screen(frame, context.env().levels().current(), state.totals));
+        obey(uplink, HostFrameGuard.screen(frame, state.totals));
         if (frame.isLarge()) {
             largeRoom.arrived(uplink);
         }
@@ -598,8 +597,7 @@ public final class DepotLeader implements DepotEvents {
 
     private void judgeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
         if (!turn.plainAndSmall()) {
-            HostFrame screened =
-                    HostFrameGuard.screen(turn.decode(), context.env().levels().current(), state.totals);
+            HostFrame screened = HostFrameGuard.screen(turn.decode(), state.totals);
             if (!(screened instanceof HostFrame.Turned)) {
                 obey(uplink, screened);
                 return;
@@ -802,7 +800,7 @@ public final class DepotLeader implements DepotEvents {
     public void pieceTaken(int source, long number, @Nullable Resident landed) {
         context.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
         if (landed != null) {
-            MailboxRoom.landed(landed, context.env());
+
             outboxes.adopt(landed);
             router.landed(landed);
             sweeper.landed(landed);

@@ -7,7 +7,6 @@ import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Move;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.Decision;
 import dev.hopmail.core.roster.HostChanges;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
@@ -108,9 +107,8 @@ public final class Balancer {
         }
         if (step.from().equals(decision.state.topology().members(id).getFirst())
                 && !step.to().equals(displaced)) {
-            if (context.env().levels().has(Feature.PLANNED_LEADERS)) {
-                decision.records.add(surveyor.relieved(decision.state.balance, step));
-            }
+
+            decision.records.add(surveyor.relieved(decision.state.balance, step));
             surveyor.changing(id);
         }
         if (step.overloaded()) {

@@ -14,7 +14,6 @@ import dev.hopmail.core.depot.state.UnknownOutcomes;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.hold.UnknownOutcome;
-import dev.hopmail.core.node.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,9 +56,7 @@ public final class OffLimits {
 
     /** Whether it has yet to hear from the roster. A new or restored depot would otherwise miss holds that are in force. */
     boolean awaitsHolds(Effects.Pending effect) {
-        return holds.version() == 0
-                && !effect.act().read()
-                && context.env().levels().has(Feature.HOLDS);
+        return holds.version() == 0 && !effect.act().read();
     }
 
     /** Whether a restore's stop has yet to reach the host that is to refuse the command. An order could pass it on the way. */

@@ -14,7 +14,6 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.uplink.HostFrame;
@@ -171,7 +170,7 @@ public final class HoldKeeper {
 
     public void tick() {
         ticks++;
-        boolean unheard = holds.version() == 0 && context.env().levels().has(Feature.HOLDS);
+        boolean unheard = holds.version() == 0;
         if (((unheard || holds.hasUnlisted()) && ticks >= askAt)
                 || (!holds.book.active().isEmpty() && ticks >= askAt + RECHECK_TICKS)) {
             ask();

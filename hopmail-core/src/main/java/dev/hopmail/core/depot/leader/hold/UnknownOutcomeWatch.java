@@ -10,7 +10,6 @@ import dev.hopmail.core.depot.state.UnknownOutcomes;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.UnknownOutcome;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.route.Body;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,7 +53,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
     /** Finds those that came with a parcel, or from before level 8. */
     @Override
     public boolean review(Resident agent) {
-        if (agent.effects.size() > 0 && context.env().levels().has(Feature.HOLDS)) {
+        if (agent.effects.size() > 0) {
             adopt(agent.effects
                     .unknownStream()
                     .map(effect -> UnknownOutcomes.of(agent, effect))

@@ -12,7 +12,6 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.mail.Tail;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.PieceQueue;
 import dev.hopmail.core.parcel.SegmentFrame;
@@ -99,11 +98,9 @@ public final class TailFetcher implements Reviewer {
         this.memory = memory;
     }
 
-    /** The footprint of the letters that a parcel carries, or 0 for all. */
+    /** The footprint of the letters that a parcel carries. */
     static int headBytes(GroupContext<?> context) {
-        return context.env().levels().has(Feature.MAILBOX_TAILS)
-                ? Math.ceilDiv(context.tuning().pieceBytes(), HEADS_PER_PIECE)
-                : 0;
+        return Math.ceilDiv(context.tuning().pieceBytes(), HEADS_PER_PIECE);
     }
 
     /** Whether all of its letters are in its tail, and the next can be fetched now. */

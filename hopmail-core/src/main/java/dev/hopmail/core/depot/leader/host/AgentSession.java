@@ -56,9 +56,6 @@ public final class AgentSession implements Resident.LeaderData {
 
     long deliveredBytes;
 
-    /** It keeps carrying its mail between depots, so {@link MailboxRoom} keeps its mailbox short. */
-    boolean laden;
-
     /** The part of its mailbox that does not count against the cap, as {@link MailboxRoom} keeps it. */
     long excusedFill = MailboxRoom.UNMEASURED;
 

@@ -5,9 +5,6 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.depot.state.Totals;
 import dev.hopmail.core.hold.HoldRequest;
-import dev.hopmail.core.node.Feature;
-import dev.hopmail.core.node.Levels;
-import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -16,7 +13,7 @@ import dev.hopmail.core.uplink.TurnLimits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps whatever is past a limit or the cluster's level out of the log, whatever a host sends. */
+/** Keeps whatever is past a limit  out of the log, whatever a host sends. */
 public final class HostFrameGuard {
     private static final int TEXT_CHARS = 4_000;
     // A failure cannot be refused for want of memory. So once a depot holds this much of their texts, more are cut
@@ -30,10 +27,10 @@ public final class HostFrameGuard {
      * The frame itself if it is within the limits. A turn that is not becomes its agent's failure, which tells an operator
      * why. Null for a frame that can be about nothing.
      */
-    public static @Nullable HostFrame screen(HostFrame frame, int level, Totals depot) {
+    public static @Nullable HostFrame screen(HostFrame frame, Totals depot) {
         int failureChars = depot.failuresFootprint() < WHOLE_FAILURES_BYTES ? TEXT_CHARS : SHORT_FAILURE_CHARS;
         return switch (frame) {
-            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn, level) : null;
+            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn) : null;
             case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
             case HostFrame.Failed failure ->
                 possible(failure.input())
@@ -71,15 +68,10 @@ public final class HostFrameGuard {
         };
     }
 
-    private static HostFrame screenTurn(HostFrame.Turned turn, int level) {
+    private static HostFrame screenTurn(HostFrame.Turned turn) {
         try {
             TurnLimits.check(turn.actions().encoded());
-            if (!Feature.DECLARED_DEADLINES.existsAt(level)
-                    && turn.actions().list().stream()
-                            .anyMatch(action -> action instanceof Action.Within || action instanceof Action.Ran)) {
-                throw new IllegalArgumentException(
-                        Levels.notYet("a time limit", Feature.DECLARED_DEADLINES.level(), level));
-            }
+
             return turn;
         } catch (IllegalArgumentException breach) {
             return turn.refused(breach);

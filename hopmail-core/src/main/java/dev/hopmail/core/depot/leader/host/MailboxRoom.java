@@ -1,11 +1,8 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.core.depot.state.CarriedMail;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.StoredEntry;
-import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Feature;
 
 /**
  * The cap on a mailbox, by which an agent that is too slow slows its senders. Mail that gathers while the agent is absent says
@@ -17,10 +14,6 @@ public final class MailboxRoom {
 
     static final long UNMEASURED = -1;
 
-    private static final long CAP_WHILE_LADEN = CAP / 32;
-    /** One that stays this long has stopped carrying. */
-    private static final long LADEN_NANOS = 10_000_000_000L;
-
     private MailboxRoom() {}
 
     /** One measure for both caps: that on messages, and that on bytes. */
@@ -28,29 +21,8 @@ public final class MailboxRoom {
         return Math.max(messages * Limits.QUEUE_BYTES, bytes * Limits.MAILBOX_MESSAGES);
     }
 
-    /**
-     * Below level 8 a move between depots copies the mailbox, so an agent that has to keep moving gets slower the further behind it is, and
-     * might never catch up. So one that has carried a message through several moves is laden, and new mail waits with its senders.
-     */
-    public static void landed(Resident agent, Env env) {
-        if (!env.levels().has(Feature.MAILBOX_TAILS) && CarriedMail.hasComeFar(agent)) {
-            AgentSession stay = AgentSession.of(agent);
-            stay.laden = true;
-            env.schedule(LADEN_NANOS, () -> stay.laden = false);
-        }
-    }
-
-    public static long cap(Resident agent) {
-        return AgentSession.of(agent).laden ? CAP_WHILE_LADEN : CAP;
-    }
-
-    /** Quicker than {@link #isFull}. */
-    public static boolean mayBeFull(Resident agent) {
-        return agent.mailbox().halfFull() || AgentSession.of(agent).laden;
-    }
-
     public static boolean isFull(Resident agent) {
-        return mayBeFull(agent) && free(agent) <= 0;
+        return agent.mailbox().halfFull() && free(agent) <= 0;
     }
 
     /** What is left of its {@link #cap}. */
@@ -61,7 +33,7 @@ public final class MailboxRoom {
         if (isAbsent(agent, stay)) {
             return CAP;
         }
-        return stay.laden ? CAP_WHILE_LADEN - fill : CAP - fill + stay.excusedFill;
+        return CAP - fill + stay.excusedFill;
     }
 
     /** Call it once the entry is in the mailbox. */

@@ -3,7 +3,6 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.route.AddressTable;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
@@ -95,10 +94,7 @@ public final class AddressBook {
 
     private boolean pays() {
         int least = context.tuning().addressDepots();
-        return least > 0
-                && context.topology().depots().size() >= least
-                && (table == null || !table.full())
-                && context.env().levels().has(Feature.ADDRESS_BOOKS);
+        return least > 0 && context.topology().depots().size() >= least && (table == null || !table.full());
     }
 
     /** A question that finds it busy is dropped, and a later detour repeats it. */

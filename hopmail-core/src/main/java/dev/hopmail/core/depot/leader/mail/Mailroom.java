@@ -40,7 +40,7 @@ public final class Mailroom {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail);
         Lanes.Verdict byLane = agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
-        boolean tight = memory.roomForNewWork() < 0 || MailboxRoom.mayBeFull(agent) || agent.awaitedFirst != null;
+        boolean tight = memory.roomForNewWork() < 0 || agent.mailbox().halfFull() || agent.awaitedFirst != null;
         if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
             router.answerSaved(agent, mail);

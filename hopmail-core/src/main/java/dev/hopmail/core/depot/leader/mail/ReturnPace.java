@@ -3,7 +3,6 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.ReceiverQueue;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import java.util.ArrayDeque;
@@ -47,7 +46,6 @@ final class ReturnPace {
 
     private Envelope sized(Envelope answer) {
         if (context.headroom().disk().roomAbove(RESERVE) < ReceiverQueue.RETURNED_BYTES
-                && context.env().levels().has(Feature.RECEIVER_CREDIT)
                 && answer.body() instanceof Body.Response said) {
             return Envelope.of(
                     answer.to(),

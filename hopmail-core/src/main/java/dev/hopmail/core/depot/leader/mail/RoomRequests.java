@@ -94,7 +94,7 @@ public final class RoomRequests implements Reviewer {
         int parts = Math.max(waiting.size(), context.topology().depots().size());
         long free = MailboxRoom.free(agent);
         // An agent that still has plenty to do gains nothing from a full lot.
-        int most = free < MailboxRoom.cap(agent) / 2 ? MOST_MESSAGES / 2 : MOST_MESSAGES;
+        int most = free < MailboxRoom.CAP / 2 ? MOST_MESSAGES / 2 : MOST_MESSAGES;
         int messages =
                 Math.clamp((isShort ? memory.share() / Footprint.ENTRY : free / Limits.QUEUE_BYTES) / parts, 1, most);
         long bytes = Math.max(1, (isShort ? memory.share() : free / Limits.MAILBOX_MESSAGES) / parts);
@@ -124,7 +124,7 @@ public final class RoomRequests implements Reviewer {
 
     /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */
     private static boolean mostlyFree(Resident agent) {
-        return agent.mailbox().closed() || MailboxRoom.free(agent) > MailboxRoom.cap(agent) / 4;
+        return agent.mailbox().closed() || MailboxRoom.free(agent) > MailboxRoom.CAP / 4;
     }
 
     /** Sends the requests after an agent that has left. */
