@@ -52,7 +52,7 @@ public final class Gateway implements AutoCloseable {
                 network::disowns,
                 signOn::bearerOf,
                 network::policy,
-                caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
+                Hopmail.clients(network, seeds, CALL_TIMEOUT));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
         members = new Fresh<>(
                 MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server, network.credentials()));

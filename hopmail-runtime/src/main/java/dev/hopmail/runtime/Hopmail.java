@@ -3,6 +3,7 @@ package dev.hopmail.runtime;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.KnownMap;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Network;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +70,7 @@ public final class Hopmail {
                 answered.completeExceptionally(unreached.get());
             }
         });
-        ClientNode client = start(network, seeds, timeout, null, true);
+        ClientNode client = start(network, seeds, timeout, null, new KnownMap(), true);
         var _ = client.topology().handle((_, failure) -> {
             if (failure == null) {
                 return answered.complete(null);
@@ -92,15 +94,28 @@ public final class Hopmail {
     public static ClientNode client(
             Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
         Addresses.checkSeeds(seeds);
-        return start(network, seeds, timeout, onBehalfOf, false);
+        return start(network, seeds, timeout, onBehalfOf, new KnownMap(), false);
+    }
+
+    /** As {@link #client}, for the many callers of a server's gateway. The clients have one map between them. */
+    public static Function<Identity, ClientNode> clients(Network network, List<String> seeds, Duration timeout) {
+        Addresses.checkSeeds(seeds);
+        KnownMap map = new KnownMap();
+        return caller -> start(network, seeds, timeout, caller, map, false);
     }
 
     private static ClientNode start(
-            Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf, boolean embedded) {
+            Network network,
+            List<String> seeds,
+            Duration timeout,
+            @Nullable Identity onBehalfOf,
+            KnownMap known,
+            boolean embedded) {
         NodeLoop loop = network.loop("hopmail-client");
         ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
         client.limitWaitingMail(Runtime.getRuntime().maxMemory() / 3);
         client.ownSources().awaitRoomWith(() -> !loop.isOwnThread() && pause());
+        client.share(known);
         client.onMap(map -> {
             // A drill revokes the servers in use, which these credentials may be meant for.
             if (!map.drill()) {

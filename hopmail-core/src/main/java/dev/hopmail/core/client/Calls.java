@@ -95,6 +95,10 @@ final class Calls {
         this.refreshedAt = env.nanos() - REFRESH_NANOS;
     }
 
+    void share(KnownMap map) {
+        lines.share(map);
+    }
+
     void onMap(Consumer<ClusterMap> listener) {
         onMap = listener;
     }

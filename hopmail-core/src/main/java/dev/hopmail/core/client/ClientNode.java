@@ -96,6 +96,11 @@ public final class ClientNode implements Node, Client {
         calls.onMap(listener);
     }
 
+    /** Keeps its map together with other clients of its cluster. Before it starts. */
+    public void share(KnownMap map) {
+        calls.share(map);
+    }
+
     /** For a tool that runs on the client's thread. */
     public Env env() {
         return env;

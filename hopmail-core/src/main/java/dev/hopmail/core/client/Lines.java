@@ -3,7 +3,6 @@ package dev.hopmail.core.client;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
@@ -81,8 +80,7 @@ final class Lines {
     private final Map<Integer, String> scouted = new HashMap<>();
 
     private final Map<Integer, Line> serving = new HashMap<>();
-    private @Nullable MapHistory maps;
-    private @Nullable Topology topology;
+    private KnownMap map = new KnownMap();
     private int seed;
 
     Lines(Env env, List<String> seeds) {
@@ -93,26 +91,35 @@ final class Lines {
 
     @Nullable
     Topology topology() {
-        return topology;
+        return map.topology();
+    }
+
+    void share(KnownMap shared) {
+        map = shared;
+        addSeeds();
     }
 
     /** Says whether that was news. */
     boolean update(MapUpdate update) {
-        if (maps == null && update.whole() != null) {
-            maps = new MapHistory(update.whole());
-        } else if (maps == null || !maps.take(update)) {
-            return false;
+        boolean news = map.take(update);
+        addSeeds();
+        return news;
+    }
+
+    private void addSeeds() {
+        Topology topology = topology();
+        if (topology == null) {
+            return;
         }
-        topology = maps.topology();
         Set<String> known = Set.copyOf(seeds);
         topology.map().servers().stream()
                 .map(ClusterMap.Server::address)
                 .filter(address -> !known.contains(address))
                 .forEach(seeds::add);
-        return true;
     }
 
     void nextSteward() {
+        addSeeds();
         seed = (seed + 1) % seeds.size();
     }
 
@@ -123,6 +130,7 @@ final class Lines {
     /** Null if the map has no such server. */
     @Nullable
     Line member(String server, int group) {
+        Topology topology = topology();
         ClusterMap.Server found = topology == null ? null : topology.server(server);
         return found == null ? null : member(found, group);
     }
@@ -265,6 +273,7 @@ final class Lines {
 
     /** A call to a named server needs no map, so a line's group may be unknown. */
     private List<String> members(int group) {
+        Topology topology = topology();
         return topology == null ? List.of() : topology.members(group);
     }
 
@@ -302,8 +311,7 @@ final class Lines {
         leaders.clear();
         scouted.clear();
         serving.clear();
-        maps = null;
-        topology = null;
+        map = new KnownMap();
     }
 
     void closeAll() {

@@ -253,6 +253,10 @@ public record ClusterMap(
         return policy == null ? Policy.NONE : policy;
     }
 
+    ClusterMap withPolicy(@Nullable Policy other) {
+        return copy(draft -> draft.policy = other);
+    }
+
     /** This map with that policy, unless its own is newer. */
     public ClusterMap withNewer(Policy other) {
         return other.version() > rules().version() ? copy(draft -> draft.policy = other) : this;

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class MapHistory {
     private static final int MOST_EDITS = 512;
 
+    /** None has grants or a policy, which are kept once, in the map. */
     private final ArrayDeque<MapEdit> edits = new ArrayDeque<>();
+
     private Topology topology;
     private long editedEntries;
 
@@ -23,13 +25,21 @@ public final class MapHistory {
 
     /** Takes one step. {@code changes} is as in {@link MapEdit}. */
     public void edit(ClusterMap changes) {
-        edits.add(new MapEdit(topology.stamp(), changes));
+        edits.add(new MapEdit(topology.stamp(), withRights(changes, List.of(), null)));
         editedEntries += entries(changes);
         topology = topology.edited(changes);
         // Beyond that, the whole map is the shorter thing to send.
         while (edits.size() > MOST_EDITS || editedEntries > entries(topology.map())) {
             editedEntries -= entries(edits.remove().changes());
         }
+    }
+
+    private static ClusterMap withRights(ClusterMap map, ClusterMap from) {
+        return withRights(map, from.grants(), from.policy());
+    }
+
+    private static ClusterMap withRights(ClusterMap map, List<CreationGrant> grants, @Nullable Policy policy) {
+        return map.granting(grants).withPolicy(policy);
     }
 
     private static int entries(ClusterMap map) {
@@ -49,7 +59,7 @@ public final class MapHistory {
         }
         for (MapEdit edit : update.edits()) {
             if (edit.base().equals(topology.stamp())) {
-                edit(edit.changes());
+                edit(withRights(edit.changes(), update.sameRights() ? topology.map() : update.newest()));
             }
         }
         return topology.map().version() > before;
@@ -57,14 +67,20 @@ public final class MapHistory {
 
     /** What the holder of that map lacks, or null if this one is no newer. */
     public @Nullable MapUpdate since(MapStamp have) {
+        return since(have, false);
+    }
+
+    /** {@code sameRights} says that the holder has this map's grants and policy, which its stamp cannot show. */
+    public @Nullable MapUpdate since(MapStamp have, boolean sameRights) {
         if (have.version() >= topology.map().version()) {
             return null;
         }
         List<MapEdit> lacking = new ArrayList<>();
         for (MapEdit edit : edits.reversed()) {
-            lacking.add(edit);
+            boolean withRights = lacking.isEmpty() && !sameRights;
+            lacking.add(withRights ? new MapEdit(edit.base(), withRights(edit.changes(), topology.map())) : edit);
             if (edit.base().equals(have)) {
-                return new MapUpdate(null, List.copyOf(lacking.reversed()));
+                return new MapUpdate(null, List.copyOf(lacking.reversed()), sameRights);
             }
         }
         return new MapUpdate(topology.map(), List.of());

@@ -90,8 +90,11 @@ public final class Topology {
         return index == other.index;
     }
 
+    /** No host is told of grants or of the policy. */
     private static ClusterMap settings(ClusterMap map) {
         return map.withLists(List.of(), List.of(), List.of(), List.of(), List.of())
+                .granting(List.of())
+                .withPolicy(null)
                 .numbered(0);
     }
 

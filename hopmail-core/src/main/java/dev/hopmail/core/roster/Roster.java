@@ -640,6 +640,7 @@ public final class Roster implements Service<RosterRecord> {
         UpgradeDesk.addAlerts(state, status.alerts());
         canaries.addAlerts(state, status.alerts());
         HoldDesk.addAlerts(state, status.alerts());
+        watchers.addAlerts(state.map(), status.alerts());
         return NewestBackup.addTo(status, state, context.env().micros());
     }
 

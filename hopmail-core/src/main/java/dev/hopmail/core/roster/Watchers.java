@@ -1,20 +1,25 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterFrame;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The supervisors that follow the roster's leader: which map each has, and when each was last heard. */
 final class Watchers {
@@ -22,8 +27,11 @@ final class Watchers {
     private static final long PUSH_GAP_NANOS = 50_000_000;
     private static final long RESEND_NANOS = 2_000_000_000L;
 
-    /** Encoding whole maps must not hold up the leader for long. */
-    private static final int WHOLE_HOSTS_A_PUSH = 100_000;
+    /** Encoding long lists must not hold up the leader for long. */
+    private static final int ITEMS_A_PUSH = 100_000;
+
+    /** How long a map may stay as it is, while the roster's is newer, before an operator is told. */
+    private static final long BEHIND_NANOS = 15_000_000_000L;
 
     private final Env env;
     private final long sinceNanos;
@@ -33,6 +41,9 @@ final class Watchers {
     final Set<Integer> formed = new HashSet<>();
 
     private long pushedNanos;
+
+    /** That of the last push. */
+    private @Nullable ClusterMap pushed;
 
     private static final class Watcher {
         final Link link;
@@ -46,12 +57,20 @@ final class Watchers {
         /** When it was last sent something after it had named all that it was sent before. */
         long sentNanos;
 
+        /** The first version that it was sent with the grants and the policy as they are. */
+        long rightsVersion = Long.MAX_VALUE;
+
         long namedVersion;
+
+        /** When it last named a newer map, or was seen to have the roster's. */
+        long advancedNanos;
+
         boolean open = true;
         boolean diskFails;
 
-        Watcher(Link link) {
+        Watcher(Link link, long advancedNanos) {
             this.link = link;
+            this.advancedNanos = advancedNanos;
         }
     }
 
@@ -63,8 +82,14 @@ final class Watchers {
 
     void heard(Link link, RosterFrame.Watch watch) {
         MapStamp have = watch.have();
-        Watcher watcher = byServer.compute(
-                link.peer().name(), (_, old) -> old != null && old.link.equals(link) ? old : new Watcher(link));
+        Watcher old = byServer.get(link.peer().name());
+        Watcher watcher = old != null && old.link.equals(link) ? old : new Watcher(link, env.nanos());
+        if (old != null) {
+            // A server that dials again and again is no nearer for that.
+            boolean afresh = have.version() > old.namedVersion || env.nanos() - old.heardNanos > BEHIND_NANOS;
+            watcher.advancedNanos = afresh ? env.nanos() : old.advancedNanos;
+        }
+        byServer.put(link.peer().name(), watcher);
         watcher.heardNanos = env.nanos();
         watcher.diskFails = watch.diskFails();
         watcher.namedVersion = have.version();
@@ -92,17 +117,18 @@ final class Watchers {
             return;
         }
         MapStamp newest = maps.topology().stamp();
-        int wholeHosts = 0;
-        for (Watcher watcher : byServer.values()) {
-            boolean due = watcher.open
-                    && watcher.sentVersion < newest.version()
-                    && watcher.link.backlogBytes() < Bundle.PIECE_BYTES;
-            MapUpdate update = due ? maps.since(watcher.base) : null;
-            if (update == null || (update.whole() != null && wholeHosts >= WHOLE_HOSTS_A_PUSH)) {
+        noteRights(maps.topology().map());
+        int items = 0;
+        for (Watcher watcher : longestWaitingFirst(newest.version())) {
+            boolean sameRights = watcher.namedVersion >= watcher.rightsVersion
+                    && env.levels().has(Feature.BOUNDED_LISTS);
+            MapUpdate update = maps.since(watcher.base, sameRights);
+            if (update == null || (update.size() > 0 && items >= ITEMS_A_PUSH)) {
                 continue;
             }
+            items += update.size();
+            watcher.rightsVersion = Math.min(watcher.rightsVersion, newest.version());
             if (update.whole() != null) {
-                wholeHosts += update.whole().hosts().size();
                 watcher.base = newest;
             }
             watcher.link.send(new RosterFrame.Pulse(true, newest.version(), update));
@@ -114,10 +140,49 @@ final class Watchers {
         }
     }
 
+    private List<Watcher> longestWaitingFirst(long newestVersion) {
+        return byServer.values().stream()
+                .filter(watcher -> watcher.open
+                        && watcher.sentVersion < newestVersion
+                        && watcher.link.backlogBytes() < Bundle.PIECE_BYTES)
+                .sorted(Comparator.comparingLong(watcher -> watcher.sentVersion))
+                .toList();
+    }
+
+    private void noteRights(ClusterMap map) {
+        // A grant that came and went between two pushes has left a revocation.
+        if (pushed == null
+                || pushed.revoked().size() != map.revoked().size()
+                || !pushed.grants().equals(map.grants())
+                || !pushed.rules().equals(map.rules())) {
+            byServer.values().forEach(watcher -> watcher.rightsVersion = Long.MAX_VALUE);
+        }
+        pushed = map;
+    }
+
+    /** Such a server may still admit whom the roster has revoked. */
+    void addAlerts(ClusterMap map, List<DepotStatus.Alert> alerts) {
+        byServer.forEach((server, watcher) -> {
+            if (watcher.namedVersion < map.version()
+                    && silentNanos(server) < UP_NANOS
+                    && env.nanos() - watcher.advancedNanos > BEHIND_NANOS
+                    && map.servers().stream().anyMatch(listed -> listed.name().equals(server))) {
+                alerts.add(new DepotStatus.Alert(
+                        "map-behind",
+                        server,
+                        "its map stays at version %d, and the roster's is %d, so it may not know of revocations. See its log, and the roster's"
+                                .formatted(watcher.namedVersion, map.version())));
+            }
+        });
+    }
+
     /** Records each server that has stopped answering, or has returned. */
     void recordChanges(ClusterMap map, GroupContext<?> context) {
         for (ClusterMap.Server server : map.servers()) {
             Watcher watcher = byServer.get(server.name());
+            if (watcher != null && watcher.namedVersion >= map.version()) {
+                watcher.advancedNanos = env.nanos();
+            }
             if ((watcher != null && !watcher.open) || silentNanos(server.name()) >= UP_NANOS) {
                 if (down.add(server.name())) {
                     context.event("server-down", server.name(), server.address() + " does not answer");

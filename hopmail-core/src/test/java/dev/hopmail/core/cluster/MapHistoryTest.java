@@ -127,6 +127,39 @@ class MapHistoryTest {
                 .isEqualTo(roster.topology().map());
     }
 
+    private void allow(String sender) {
+        ClusterMap map = roster.topology().map();
+        roster.edit(map.withLists(List.of(), List.of(), List.of(), List.of(), List.of())
+                .granting(Stream.concat(map.grants().stream(), Stream.of(CreationGrant.ofSource(sender, "relay")))
+                        .toList())
+                .numbered(map.version() + 1));
+    }
+
+    @Test
+    void anUpdateHasTheGrantsOnceHoweverManyEditsItHas() {
+        IntStream.range(0, 100).forEach(i -> allow("h" + i));
+        drain(roster, "h1");
+        MapUpdate update = roster.since(server.topology().stamp());
+
+        assertThat(update.edits().stream().flatMap(edit -> edit.changes().grants().stream()))
+                .hasSize(100);
+        assertThat(server.take(update)).isTrue();
+        assertThat(server.topology().map()).isEqualTo(roster.topology().map());
+        assertThat(told(first.version())).containsExactly("h1");
+    }
+
+    @Test
+    void grantsThatAServerHasAreNotSentAgain() {
+        allow("h1");
+        assertThat(server.take(roster.since(server.topology().stamp()))).isTrue();
+        drain(roster, "h1");
+        MapUpdate update = roster.since(server.topology().stamp(), true);
+
+        assertThat(update.size()).isZero();
+        assertThat(server.take(update)).isTrue();
+        assertThat(server.topology().map()).isEqualTo(roster.topology().map());
+    }
+
     @Test
     void aHostHearsOnlyOfWhatConcernsIt() {
         drain(roster, "h1");
