@@ -194,6 +194,10 @@ public final class RestoreCommand implements Callable<Integer> {
                 new Admissions(map.revoked()).holdsAny(),
                 plan.stopsSwitching());
         output.print(report, () -> describe(report, map.trial()));
+        if (site.map().twoSites() && !map.twoSites()) {
+            output.progress(
+                    "The cluster no longer has the layout two-sites, since the list of machines lacks that line.");
+        }
         if (site.map().policy() != null && map.policy() == null) {
             output.progress(
                     "The restored level has no grants, sign-on, approvals or limits on types. Run \"hopmail upgrade finalize\", and set them again.");

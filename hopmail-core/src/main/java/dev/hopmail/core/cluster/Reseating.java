@@ -82,6 +82,10 @@ public final class Reseating {
                 .toList();
         ClusterMap map = with(servers, groups, hosts, revoked).asDrill(site.drill());
         Consistency.check(map);
+        if (!Sites.shortfall(map).isEmpty()) {
+            throw new IllegalArgumentException("the layout " + Sites.LAYOUT + " needs two running servers at each site."
+                    + " To give it up, add --machines with a list that has no layout line");
+        }
         return map;
     }
 

@@ -39,6 +39,17 @@ public final class Sites {
         return sites.suffice() ? sites : NONE;
     }
 
+    /** The groups that lack two members at each site, if the map has been declared to have the layout. */
+    public static List<ClusterMap.Group> shortfall(ClusterMap map) {
+        Sites sites = of(map);
+        return map.groups().stream()
+                .filter(group -> map.twoSites()
+                        && (!sites.exist()
+                                || group.members().size() != GROUP_SIZE
+                                || sites.misplaced(group.members()) > 0))
+                .toList();
+    }
+
     /** Refuses servers that cannot have the layout. */
     public static void check(List<Server> servers) {
         Sites sites = among(servers);

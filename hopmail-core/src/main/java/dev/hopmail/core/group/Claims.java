@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.RoomLedger;
 import dev.hopmail.core.node.RoomLedger.Room;
@@ -124,9 +125,11 @@ public final class Claims {
             claim.grantedBy.add(server);
             List<String> members = context.topology().members(key.group);
             // After a failover, one site's members are no majority, and the other site may be gone.
-            String alone = context.env().eras().failovers().history().alone();
-            claim.held = claim.grantedBy.containsAll(context.topology().sites().at(alone, members))
-                    || (now - claim.askedAt >= PATIENCE_NANOS && 2 * claim.grantedBy.size() > members.size());
+            FailoverHistory history = context.env().eras().failovers().history();
+            boolean overdue = now - claim.askedAt >= PATIENCE_NANOS;
+            String site = overdue ? history.lastSurvivor() : history.alone();
+            claim.held = claim.grantedBy.containsAll(context.topology().sites().at(site, members))
+                    || (overdue && 2 * claim.grantedBy.size() > members.size());
         } else {
             claim.round = 0;
             claim.grantedBy.clear();

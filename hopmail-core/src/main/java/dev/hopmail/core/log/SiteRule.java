@@ -62,6 +62,21 @@ public record SiteRule(Map<String, String> sites, @Nullable Failover failover, l
                 .toList();
     }
 
+    /** The part of that aim to reach first. While one site has every vote, a move there does not wait for the other site. */
+    List<String> nextAim(List<String> voters, List<String> aim) {
+        List<String> places = voters.stream()
+                .map(voter -> sites.getOrDefault(voter, ""))
+                .distinct()
+                .toList();
+        if (voters.size() != PAIR || places.size() != 1) {
+            return aim;
+        }
+        List<String> there = aim.stream()
+                .filter(member -> places.getFirst().equals(sites.get(member)))
+                .toList();
+        return there.size() == PAIR && !voters.containsAll(there) ? there : aim;
+    }
+
     private boolean isAtOneSite(List<String> servers) {
         return survivors(servers).size() == servers.size();
     }

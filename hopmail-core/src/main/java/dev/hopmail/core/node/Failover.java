@@ -36,6 +36,11 @@ public record Failover(
         return number == other.number && site.equals(other.site);
     }
 
+    /** Whether that one's secret shows another roster's key, as after a cluster has been founded afresh. */
+    boolean isForeignTo(Failover other) {
+        return number == other.number && !proof.equals(other.proof) && !isRivalledBy(other);
+    }
+
     /** Whether that claim can only have come from a failover at the other site. */
     public boolean isRivalledBy(Failover claim) {
         return claim.era == era

@@ -52,6 +52,12 @@ public record FailoverHistory(List<Failover> failovers) {
         return latest == null || latest.rejoined() ? "" : latest.site();
     }
 
+    /** The site of the last failover, or empty. Its pairs may be all the voters there are, long after the order to rejoin. */
+    public String lastSurvivor() {
+        Failover latest = latest();
+        return latest == null ? "" : latest.site();
+    }
+
     /** The number of the last failover that has ended, or 0. */
     public long lastRejoined() {
         Failover latest = latest();

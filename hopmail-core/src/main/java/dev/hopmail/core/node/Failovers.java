@@ -79,7 +79,7 @@ public final class Failovers {
 
     /** Takes a peer's history. A server believes a host or a client only about the rival of a failover that it knows. */
     public synchronized void heard(Identity.Role peer, FailoverHistory theirs) {
-        FailoverHistory merged = history;
+        FailoverHistory merged = !server && isOfAnotherFounding(theirs) ? FailoverHistory.NONE : history;
         for (Failover claim : theirs.failovers()) {
             if (claim.era() != era) {
                 continue;
@@ -100,6 +100,13 @@ public final class Failovers {
             var _ = keep(merged);
             adopt(merged);
         }
+    }
+
+    /** A cluster that is founded afresh has the same era, and hosts and clients keep their credentials' folders. */
+    private boolean isOfAnotherFounding(FailoverHistory theirs) {
+        return theirs.failovers().stream()
+                .anyMatch(claim ->
+                        claim.era() == era && history.failovers().stream().anyMatch(claim::isForeignTo));
     }
 
     /** Takes an operator's order, unless it cannot be saved or is of another era. */

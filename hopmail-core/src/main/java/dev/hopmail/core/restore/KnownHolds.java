@@ -18,20 +18,29 @@ import java.util.concurrent.CompletableFuture;
 final class KnownHolds {
     private KnownHolds() {}
 
-    /** Those that any member has, and that none knows to have been released. An earlier restore's stop is left out. */
-    static HoldAnswer.Known recall(Connection connection, Site site) {
-        List<CompletableFuture<Answer>> calls = new ArrayList<>();
-        for (ClusterMap.Server server : site.running()) {
+    private record Call(String server, CompletableFuture<Answer> answer) {}
+
+    /**
+     * Those that any member has, and that none knows to have been released. An earlier restore's stop is left out.
+     *
+     * @param otherSide servers whose history is given up, and with it their releases
+     */
+    static HoldAnswer.Known recall(Connection connection, Site site, Set<String> otherSide) {
+        List<Call> calls = new ArrayList<>();
+        for (ClusterMap.Server server : site.heard()) {
             site.mapOf(server).usedGroups().stream()
                     .filter(group -> group.kind() != ClusterMap.Kind.HOME && group.runsOn(server.name()))
-                    .forEach(group -> calls.add(connection.call(server, group.id(), new HoldRequest.Recall())));
+                    .forEach(group -> calls.add(
+                            new Call(server.name(), connection.call(server, group.id(), new HoldRequest.Recall()))));
         }
         Map<String, Hold> holds = new LinkedHashMap<>();
         Set<String> released = new LinkedHashSet<>();
-        for (CompletableFuture<Answer> call : calls) {
-            HoldAnswer.Known known = answerTo(call, connection);
+        for (Call call : calls) {
+            HoldAnswer.Known known = answerTo(call.answer(), connection);
             known.holds().forEach(hold -> holds.putIfAbsent(hold.id(), hold));
-            released.addAll(known.released());
+            if (!otherSide.contains(call.server())) {
+                released.addAll(known.released());
+            }
         }
         holds.remove(Hold.RESTORE);
         released.remove(Hold.RESTORE);

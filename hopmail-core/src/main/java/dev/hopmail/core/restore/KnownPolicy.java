@@ -24,6 +24,14 @@ final class KnownPolicy {
 
     /** For a map of that version. */
     Policy chosen(long mapVersion) {
+        Policy policy = ofKeptSide(mapVersion);
+        for (Policy rival : site.rivalPolicies()) {
+            policy = rival.limitsCommands() ? withLimitsOf(policy, rival, mapVersion) : policy;
+        }
+        return policy;
+    }
+
+    private Policy ofKeptSide(long mapVersion) {
         Policy data = contents.rules();
         Policy running = site.map().rules();
         if (!kept
@@ -33,9 +41,14 @@ final class KnownPolicy {
         } else if (changesIn(site.map().revoked()).containsAll(changesIn(contents.revoked()))) {
             return running.version() > data.version() ? running : data;
         }
-        // Emptied servers have begun another history, so its versions say nothing. Each side's limits hold.
-        return data.withGrants(data.grants(), both(data.limitedTypes(), running.limitedTypes()))
-                .withApprovalDevices(both(data.approvalDevices(), running.approvalDevices()))
+        // Emptied servers have begun another history.
+        return withLimitsOf(data, running, mapVersion);
+    }
+
+    /** The versions of two histories say nothing, so each side's limits hold. */
+    private static Policy withLimitsOf(Policy data, Policy other, long mapVersion) {
+        return data.withGrants(data.grants(), both(data.limitedTypes(), other.limitedTypes()))
+                .withApprovalDevices(both(data.approvalDevices(), other.approvalDevices()))
                 .numbered(mapVersion);
     }
 

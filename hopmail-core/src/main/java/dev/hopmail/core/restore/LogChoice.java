@@ -25,6 +25,7 @@ final class LogChoice {
 
     private final Map<Integer, List<LogCopy>> copies = new TreeMap<>();
     private final List<Dropped> dropped = new ArrayList<>();
+    private final List<LogCopy> forsaken = new ArrayList<>();
     private final Rivals rivals = new Rivals();
 
     LogChoice(Collection<? extends LogCopy> all) {
@@ -185,12 +186,18 @@ final class LogChoice {
     private void drop(int group, Predicate<LogCopy> which, String why) {
         List<LogCopy> gone = of(group).stream().filter(which).toList();
         if (of(group).removeAll(gone)) {
+            forsaken.addAll(gone);
             dropped.add(new Dropped(group, "on " + servers(gone) + ", " + why));
         }
     }
 
     private static String servers(List<LogCopy> some) {
         return some.stream().map(LogCopy::server).collect(Collectors.joining(", "));
+    }
+
+    /** The copies of histories that are given up. */
+    List<LogCopy> forsaken() {
+        return List.copyOf(forsaken);
     }
 
     List<Dropped> dropped() {

@@ -79,7 +79,7 @@ public final class Plan {
             throw refusal("the data is of cluster " + contents.cluster() + ", and these servers are of cluster "
                     + site.map().cluster());
         }
-        site.learnFrom(contents);
+        site.learnFrom(contents, remains);
         exclusion = new Exclusion(contents, site, order.switchedOff());
         map = place(contents, order.layout().apply(site.map()));
         exclusion.requireTrusted(map, servers());

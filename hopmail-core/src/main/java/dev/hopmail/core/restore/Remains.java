@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,11 @@ public final class Remains {
     private final Map<Integer, LogCopy> logs;
     private final List<LogChoice.Dropped> dropped;
     private final List<LogCopy> copies;
+    private final List<LogCopy> forsaken;
     /** The newest that the servers of those copies had. */
     private final @Nullable ClusterMap seen;
+    /** Whether that may be of a roster that is given up, so that its version says nothing. */
+    private final boolean seenOnOtherSide;
 
     private SpillDisk disk = SpillDisk.NONE;
     private @Nullable GroupState replayed;
@@ -43,8 +47,9 @@ public final class Remains {
             Restore.Source source,
             @Nullable Backup backup,
             Collection<? extends LogCopy> copies,
-            @Nullable ClusterMap seen,
+            Map<String, ClusterMap> maps,
             List<String> preferred) {
+        ClusterMap seen = maps.values().stream().max(Site.OLDEST_FIRST).orElse(null);
         this.source = source;
         this.backup = backup;
         this.copies = List.copyOf(copies);
@@ -53,6 +58,12 @@ public final class Remains {
         this.seen = backup == null || seen == null || choice.keepThoseAfter(backup, seen.era()) ? seen : null;
         logs = choice.choose(preferred);
         dropped = choice.dropped();
+        forsaken = choice.forsaken();
+        seenOnOtherSide = seen != null
+                && forsaken.stream()
+                        .filter(copy -> copy.group() == ClusterMap.ROSTER)
+                        .map(copy -> maps.getOrDefault(copy.server(), seen))
+                        .anyMatch(theirs -> rosterForked() || Site.OLDEST_FIRST.compare(theirs, seen) >= 0);
         if (backup != null) {
             backup.manifest().parts().forEach(part -> parts.put(part.group(), part));
             parts.keySet().removeAll(logs.keySet());
@@ -74,26 +85,26 @@ public final class Remains {
 
     /** One cut, which must have been verified. */
     public static Remains of(Backup backup) {
-        return new Remains(Restore.Source.BACKUP, backup, List.of(), null, List.of());
+        return new Remains(Restore.Source.BACKUP, backup, List.of(), Map.of(), List.of());
     }
 
     /** Copies of folders that 0.4.0 wrote, whose logs say which entries of other groups they rest on. */
-    public static Remains ofStoppedServers(Collection<? extends LogCopy> copies, @Nullable ClusterMap seen) {
-        return new Remains(Restore.Source.OLD_RELEASE, null, copies, seen, List.of());
+    public static Remains ofStoppedServers(Collection<? extends LogCopy> copies, Map<String, ClusterMap> maps) {
+        return new Remains(Restore.Source.OLD_RELEASE, null, copies, maps, List.of());
     }
 
     /**
      * Whatever is left. Throws a {@link HopmailException} if no copy of some group has all that the others have committed.
      *
-     * @param seen the newest map that the servers of those copies had
+     * @param maps those that the servers of those copies had, by server
      * @param preferred servers whose side is taken in that case
      */
     public static Remains salvaged(
             Collection<? extends LogCopy> copies,
-            @Nullable ClusterMap seen,
+            Map<String, ClusterMap> maps,
             @Nullable Backup backup,
             String... preferred) {
-        return new Remains(Restore.Source.SALVAGE, backup, copies, seen, List.of(preferred));
+        return new Remains(Restore.Source.SALVAGE, backup, copies, maps, List.of(preferred));
     }
 
     /** Sets where its replays put what does not fit the heap. */
@@ -121,9 +132,20 @@ public final class Remains {
             }
             return seen.withCode(seen.agentTypes(), 0);
         }
-        return seen != null && source == Restore.Source.SALVAGE && newerMapThan(ofRoster)
+        return seen != null && source == Restore.Source.SALVAGE && !seenOnOtherSide && newerMapThan(ofRoster)
                 ? seen.withCode(ofRoster.agentTypes(), ofRoster.bundle())
                 : ofRoster;
+    }
+
+    /** Whether one of two rosters' logs has been chosen. Each has numbered its own maps. */
+    boolean rosterForked() {
+        return logs.containsKey(ClusterMap.ROSTER)
+                && forsaken.stream().anyMatch(copy -> copy.group() == ClusterMap.ROSTER);
+    }
+
+    /** The servers that have a history which is given up. */
+    Set<String> otherSide() {
+        return forsaken.stream().map(LogCopy::server).collect(Collectors.toSet());
     }
 
     boolean newerMapThan(ClusterMap map) {

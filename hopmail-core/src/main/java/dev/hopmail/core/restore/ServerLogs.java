@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerLogs {
     private final Connection connection;
-    private final ClusterMap map;
+    private final Map<String, ClusterMap> maps = new TreeMap<>();
     private final List<Log> logs = new ArrayList<>();
 
     private record Asked(ClusterMap.Server server, int group, CompletableFuture<Answer> answer) {}
@@ -34,10 +35,10 @@ public final class ServerLogs {
     /** Freezes every member of the site's era that answers. */
     public ServerLogs(Connection connection, Site site) {
         this.connection = connection;
-        List<ClusterMap> maps = site.running().stream().map(site::mapOf).toList();
-        this.map = maps.stream().max(Site.OLDEST_FIRST).orElse(site.map());
+        site.heard().forEach(server -> maps.put(server.name(), site.mapOf(server)));
+        ClusterMap map = maps.values().stream().max(Site.OLDEST_FIRST).orElse(site.map());
         List<Asked> asked = new ArrayList<>();
-        for (ClusterMap.Server server : site.running()) {
+        for (ClusterMap.Server server : site.heard()) {
             ClusterMap own = site.mapOf(server);
             for (ClusterMap.Group group : own.groups()) {
                 if (own.era() == map.era() && group.runsOn(server.name())) {
@@ -61,7 +62,7 @@ public final class ServerLogs {
 
     /** As {@link Remains#salvaged}. */
     public Remains remains(@Nullable Backup backup, String... preferred) {
-        return Remains.salvaged(logs, map, backup, preferred);
+        return Remains.salvaged(logs, maps, backup, preferred);
     }
 
     /** Throws if any member may have served since it was frozen. */

@@ -6,6 +6,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.log.Pedigree;
@@ -48,6 +49,8 @@ public final class Site {
     private final Set<String> departed = new HashSet<>();
 
     private ClusterMap map;
+    private Set<String> otherSide = Set.of();
+    private boolean forked;
 
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
@@ -66,15 +69,28 @@ public final class Site {
     }
 
     private void ask() {
-        while (!asked.containsAll(map.servers())) {
+        while (!asked.containsAll(candidates())) {
             Map<ClusterMap.Server, CompletableFuture<Answer>> calls = new LinkedHashMap<>();
-            for (ClusterMap.Server server : map.servers()) {
+            for (ClusterMap.Server server : candidates()) {
                 if (asked.add(server)) {
                     calls.put(server, connection.call(server, Link.SUPERVISOR, new StagingRequest.Survey()));
                 }
             }
             calls.forEach(this::hear);
         }
+    }
+
+    /** With those that an older map of the era lists and that have not left, which only a second history can have added. */
+    private List<ClusterMap.Server> candidates() {
+        Topology newest = new Topology(map);
+        Stream<ClusterMap.Server> others = answers.values().stream()
+                .map(RosterAnswer.Standing::map)
+                .filter(each -> each.era() == map.era() && each.version() > 1)
+                .flatMap(each -> each.servers().stream())
+                .filter(server -> newest.server(server.name()) == null && !departed.contains(server.name()))
+                .distinct()
+                .sorted(Comparator.comparing(ClusterMap.Server::name));
+        return Stream.concat(map.servers().stream(), others).toList();
     }
 
     private void hear(ClusterMap.Server server, CompletableFuture<Answer> call) {
@@ -123,7 +139,7 @@ public final class Site {
 
     /** As the running servers have them now. */
     HoldAnswer.Known holds() {
-        return KnownHolds.recall(connection, this);
+        return KnownHolds.recall(connection, this, otherSide);
     }
 
     List<String> shunned() {
@@ -161,7 +177,14 @@ public final class Site {
     }
 
     /** Servers that have lost their disks know only their cluster files. If they are that map's, it says who else is. */
-    void learnFrom(ClusterMap restored) {
+    void learnFrom(ClusterMap restored, Remains remains) {
+        otherSide = remains.otherSide();
+        forked = remains.rosterForked();
+        if (forked && restored.era() == map.era() && !Collections.disjoint(restored.servers(), map.servers())) {
+            list(restored);
+            map = restored;
+            return;
+        }
         if (!Collections.disjoint(restored.servers(), map.servers())) {
             list(restored);
             if (OLDEST_FIRST.compare(restored, map) > 0) {
@@ -192,6 +215,19 @@ public final class Site {
     /** The servers of {@link #map} that have answered. */
     public List<ClusterMap.Server> running() {
         return map.servers().stream().filter(answers::containsKey).toList();
+    }
+
+    /** The same, with those that only another history has. */
+    List<ClusterMap.Server> heard() {
+        return candidates().stream().filter(answers::containsKey).toList();
+    }
+
+    /** The policies of the servers whose roster is given up. */
+    List<Policy> rivalPolicies() {
+        return heard().stream()
+                .filter(server -> forked && otherSide.contains(server.name()))
+                .map(server -> mapOf(server).rules())
+                .toList();
     }
 
     /** The servers that some map lists, and that a restore neither reaches nor knows to have left. */

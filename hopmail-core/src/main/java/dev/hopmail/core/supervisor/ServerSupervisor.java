@@ -4,6 +4,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.call.SiteRequest;
@@ -20,8 +21,10 @@ import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Failovers;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.StagingRequest;
@@ -316,6 +319,9 @@ public final class ServerSupervisor implements Node {
             case ServerRequest.AskMembers _
             when !isHost && env.eras().failovers().split() ->
                 reply.accept(new ServerAnswer.Refused(Problem.CONFLICT, Failovers.SPLIT));
+            case Request step
+            when (step instanceof StagingRequest || step instanceof SiteRequest)
+                    && link.peerRelease().newest() < env.levels().current() -> reply.accept(tooOld(link));
             case SiteRequest step
             when link.peer().role() == Identity.Role.ADMIN -> sites.call(step, topology, running, reply);
             case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
@@ -360,6 +366,18 @@ public final class ServerSupervisor implements Node {
                         caller.name() + " may not ask a steward for "
                                 + call.request().getClass().getSimpleName()));
         }
+    }
+
+    /** Other commands may be a level behind, but these would not know what they have to guard. */
+    private Answer tooOld(Link link) {
+        int level = env.levels().current();
+        return new ServerAnswer.Refused(
+                Problem.CONFLICT,
+                Levels.tooOld(
+                        "this command",
+                        link.peerRelease(),
+                        level,
+                        Release.firstOf(level).name()));
     }
 
     /** The word names this boot, so that a late copy cannot reach a server that has been emptied since. */

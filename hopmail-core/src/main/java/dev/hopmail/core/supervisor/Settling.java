@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.FailoverHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,12 +55,18 @@ final class Settling {
     }
 
     private void judge(ClusterMap.Group group, Sites sites, LogStatus log) {
-        List<String> wanted = sites.at(env.eras().failovers().history().alone(), group.members());
+        FailoverHistory history = env.eras().failovers().history();
+        Set<String> voters = Set.copyOf(log.voters());
+        // A site that returns gets its votes all at once, so its other member may be the one that is waited for.
+        boolean atOneSite = !history.lastSurvivor().isEmpty()
+                && voters.equals(Set.copyOf(sites.at(history.lastSurvivor(), group.members())))
+                && group.members().containsAll(log.learners());
+        boolean whole =
+                log.learners().isEmpty() && voters.equals(Set.copyOf(sites.at(history.alone(), group.members())));
         if (!log.leader().equals(server)
                 // Until the log names this map, a leader with an older one could still bring a leaving server in.
                 || log.mapVersion() < version
-                || !log.learners().isEmpty()
-                || !Set.copyOf(log.voters()).equals(Set.copyOf(wanted))) {
+                || !(whole || atOneSite)) {
             sightings.remove(group.id());
             settled.remove(group.id());
             return;

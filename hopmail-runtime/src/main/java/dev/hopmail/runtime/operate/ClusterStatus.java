@@ -247,6 +247,7 @@ public record ClusterStatus(
                 .forEach(host -> doubts.about(host.name(), host.up()).ifPresent(alerts::add));
         Set<String> up = new HashSet<>(idleServersUp);
         accounts.forEach(account -> up.add(account.server()));
+        SilentSite.shortfall(map).ifPresent(alerts::addFirst);
         if (groups.stream().anyMatch(Group::stalled)) {
             SilentSite.alert(map, up, alerts).ifPresent(alerts::addFirst);
         }

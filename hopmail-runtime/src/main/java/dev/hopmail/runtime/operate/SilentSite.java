@@ -2,16 +2,31 @@ package dev.hopmail.runtime.operate;
 
 import dev.hopmail.core.call.DepotStatus.Alert;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.group.SiteFence;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Says what to do when a cluster at two sites stalls because one of them is silent. */
+/** The alerts of a cluster at two sites that no group can raise. */
 final class SilentSite {
     private SilentSite() {}
 
+    static Optional<Alert> shortfall(ClusterMap map) {
+        List<String> groups =
+                Sites.shortfall(map).stream().map(ClusterMap.Group::label).toList();
+        return groups.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Alert(
+                        "layout-unmet",
+                        Sites.LAYOUT,
+                        "these groups lack two members at each site, so their mail may have only one, and you cannot fail over: "
+                                + Names.summary(groups)
+                                + ". Give each site two servers or more, with: hopmail servers add"));
+    }
+
+    /** Says what to do when it stalls because one site is silent. */
     static Optional<Alert> alert(ClusterMap map, Set<String> up, List<Alert> others) {
         Sites sites = Sites.of(map);
         List<String> silent = sites.names().stream()

@@ -5,7 +5,6 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.restore.LogCopy;
 import dev.hopmail.core.restore.Remains;
-import dev.hopmail.core.restore.Site;
 import dev.hopmail.runtime.disk.FolderCopy;
 import dev.hopmail.runtime.disk.IdentityFile;
 import dev.hopmail.runtime.server.MapFile;
@@ -22,9 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Copies of servers' data folders, gathered under one folder. That is how 0.4.0 and earlier releases were backed up. */
 public final class CopiedFolders {
@@ -37,7 +36,7 @@ public final class CopiedFolders {
     private final Map<String, Path> folders = new HashMap<>();
     private final Set<String> authorities = new TreeSet<>();
     private final Set<Long> eras = new TreeSet<>();
-    private @Nullable ClusterMap newest;
+    private final Map<String, ClusterMap> maps = new TreeMap<>();
     private String unprovable = "";
 
     /** Reads those folders, and checks their checksums. */
@@ -88,8 +87,8 @@ public final class CopiedFolders {
         }
         FolderCopy copy = new FolderCopy(folder, server);
         logs.addAll(copy.logs());
-        if (saved != null && (newest == null || Site.OLDEST_FIRST.compare(saved.map(), newest) > 0)) {
-            newest = saved.map();
+        if (saved != null) {
+            maps.put(server, saved.map());
         }
         if (copy.logs().isEmpty()) {
             return;
@@ -122,10 +121,10 @@ public final class CopiedFolders {
                     "nothing can show that the copies are of one moment, since " + unprovable
                             + ". If all servers were stopped while they were copied, --salvage loses nothing. Nothing has changed");
         }
-        return Remains.ofStoppedServers(logs, newest);
+        return Remains.ofStoppedServers(logs, maps);
     }
 
     public Remains salvaged(String... preferred) {
-        return Remains.salvaged(logs, newest, null, preferred);
+        return Remains.salvaged(logs, maps, null, preferred);
     }
 }

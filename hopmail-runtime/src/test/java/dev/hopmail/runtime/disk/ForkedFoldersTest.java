@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,10 +69,10 @@ class ForkedFoldersTest {
     void aForkIsRefusedUntilASideIsChosen(String stories, String one, String other) throws IOException {
         List<LogCopy> copies = copies(stories);
 
-        assertThatThrownBy(() -> Remains.salvaged(copies, null, null))
+        assertThatThrownBy(() -> Remains.salvaged(copies, Map.of(), null))
                 .hasMessageContaining("group 1 has one history on " + one + " and another on " + other + ".");
-        assertThatCode(() -> Remains.salvaged(copies, null, null, other)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> Remains.salvaged(copies, null, null, other, "misspelt"))
+        assertThatCode(() -> Remains.salvaged(copies, Map.of(), null, other)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Remains.salvaged(copies, Map.of(), null, other, "misspelt"))
                 .hasMessageContaining("--prefer names misspelt");
     }
 
@@ -80,6 +81,6 @@ class ForkedFoldersTest {
     void laggardsAndDeposedLeadersAreNoFork(String stories) throws IOException {
         List<LogCopy> copies = copies(stories);
 
-        assertThatCode(() -> Remains.salvaged(copies, null, null)).doesNotThrowAnyException();
+        assertThatCode(() -> Remains.salvaged(copies, Map.of(), null)).doesNotThrowAnyException();
     }
 }

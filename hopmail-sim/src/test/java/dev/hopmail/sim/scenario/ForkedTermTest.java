@@ -13,6 +13,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,7 +87,7 @@ class ForkedTermTest {
                 .<LogCopy>flatMap(server -> DiskCopy.of(server).stream())
                 .toList();
 
-        assertThatThrownBy(() -> Remains.salvaged(disks, null, null))
+        assertThatThrownBy(() -> Remains.salvaged(disks, Map.of(), null))
                 .hasMessageContainingAll(
                         "group " + rig.depotOf("host-1") + " has one history on", "server-1", "server-2", "server-3");
     }

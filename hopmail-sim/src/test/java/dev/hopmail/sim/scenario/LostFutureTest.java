@@ -13,6 +13,7 @@ import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.load.Backups;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,7 +55,7 @@ class LostFutureTest {
                 .flatMap(server -> DiskCopy.of(server).stream())
                 .filter(disk -> disk.group() == depot)
                 .toList();
-        return catchThrowable(() -> Remains.salvaged(disks, null, null));
+        return catchThrowable(() -> Remains.salvaged(disks, Map.of(), null));
     }
 
     /** Gives the depot's halt, once a host that saw the lost future has come back. */

@@ -352,7 +352,7 @@ class SalvageTest {
     void andSoAreTheirDisksThoughTheseKnowOfNoCommit() {
         var _ = fork(rig.depotOf("host-1"));
 
-        assertThatThrownBy(() -> Remains.salvaged(disks().toList(), null, null))
+        assertThatThrownBy(() -> Remains.salvaged(disks().toList(), Map.of(), null))
                 .hasMessageContaining("another on server-3");
     }
 
@@ -379,7 +379,7 @@ class SalvageTest {
                 .flatMap(server -> DiskCopy.of(server).stream())
                 .filter(disk -> disk.group() == depot)
                 .toList();
-        assertThatThrownBy(() -> Remains.salvaged(disks, null, null)).hasMessageContaining("--prefer");
+        assertThatThrownBy(() -> Remains.salvaged(disks, Map.of(), null)).hasMessageContaining("--prefer");
     }
 
     @Test
@@ -508,7 +508,7 @@ class SalvageTest {
         rig.runSeconds(3);
         disks().filter(disk -> disk.group() != behind).forEach(copies::add);
 
-        assertThatThrownBy(() -> new SimRestore(rig.cluster).plan(Remains.ofStoppedServers(copies, null)))
+        assertThatThrownBy(() -> new SimRestore(rig.cluster).plan(Remains.ofStoppedServers(copies, Map.of())))
                 .hasMessageContaining("is later than depot " + behind);
     }
 
@@ -536,7 +536,7 @@ class SalvageTest {
                 .toList();
 
         Throwable refusal =
-                catchThrowable(() -> new SimRestore(rig.cluster).plan(Remains.ofStoppedServers(copies, null)));
+                catchThrowable(() -> new SimRestore(rig.cluster).plan(Remains.ofStoppedServers(copies, Map.of())));
 
         assertThat(String.valueOf(refusal))
                 .contains(lacking == 0 ? "null" : "depot " + ahead + " is later than depot " + behind);
@@ -593,7 +593,7 @@ class SalvageTest {
     @MethodSource("moments")
     void copiesOfOneMomentPassWhateverWasUnderWay(int millis) {
         writeFor(millis);
-        Remains copies = Remains.ofStoppedServers(disks().toList(), null);
+        Remains copies = Remains.ofStoppedServers(disks().toList(), Map.of());
 
         Backup.tellClients(rig.cluster, new SimRestore(rig.cluster).run(copies));
 
@@ -617,7 +617,7 @@ class SalvageTest {
     @Test
     void andSoAreTheCopiesOfAMinority() {
         assertThatThrownBy(() -> new SimRestore(rig.cluster)
-                        .plan(Remains.ofStoppedServers(DiskCopy.of(servers.getFirst()), null)))
+                        .plan(Remains.ofStoppedServers(DiskCopy.of(servers.getFirst()), Map.of())))
                 .hasMessageContaining("are missing or damaged");
     }
 

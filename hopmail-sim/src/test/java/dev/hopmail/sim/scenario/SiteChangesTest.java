@@ -27,8 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SiteChangesTest {
     private static final int MIB = 1 << 20;
 
-    @Test
-    void oneSiteHoldsUpNoLargeTurnOrHop() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneSiteHoldsUpNoLargeTurnOrHop(boolean rejoining) {
         SiteRig sites = new SiteRig();
         Rig rig = sites.rig;
         WaitsEndTest.limitMemory(rig, 64L * MIB);
@@ -41,6 +42,9 @@ class SiteChangesTest {
         rig.await(rig.sender.ask("hopper", "grow"));
         sites.lose(WEST, Kind.POWER_CUT);
         sites.failOverTo(EAST);
+        if (rejoining) {
+            sites.orderRejoin();
+        }
 
         assertThat(rig.move("hopper", "host-3").host()).isEqualTo("host-3");
         rig.await(rig.sender.ask("giant", "grow"));
@@ -120,6 +124,31 @@ class SiteChangesTest {
         sites.lose(WEST, Kind.POWER_CUT);
         sites.failOverTo(EAST);
         assertThat(rig.diary("a")).containsExactly("before");
+    }
+
+    @Test
+    void aRestoreThatWouldEndTheLayoutIsRefused() {
+        SiteRig sites = new SiteRig();
+        sites.machines(WEST).getFirst().cutPower();
+        SimRestore restore = new SimRestore(sites.rig.cluster);
+        Remains remains = new ServerLogs(restore, restore.site()).remains(null);
+
+        assertThatThrownBy(() -> restore.plan(remains)).hasMessageContaining("needs two running servers at each site");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {EAST, WEST})
+    void aReplacementDoesNotWaitForTheRestOfASiteThatRejoins(String place) {
+        SiteRig sites = new SiteRig();
+        sites.lose(WEST, Kind.POWER_CUT);
+        sites.failOverTo(EAST);
+        sites.orderRejoin();
+        boolean[] replaced = {false};
+
+        sites.rig.cluster.administrator().replace(sites.servers(place).getFirst(), () -> replaced[0] = true);
+
+        sites.rig.until(() -> replaced[0]);
+        assertThat(new RosterDesk(sites.rig).current().map().groups()).noneMatch(ClusterMap.Group::moving);
     }
 
     @Test

@@ -52,6 +52,17 @@ final class SiteRig {
         new SimSites(rig.cluster, EAST).rejoin(PATIENCE);
     }
 
+    /** Gives the order to rejoin, although the lost site is still off. */
+    void orderRejoin() {
+        rig.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(SimMachine::up)
+                .map(SiteRig::knownTo)
+                .forEach(known -> known.obey(
+                        Objects.requireNonNull(known.history().latest()).asRejoined()));
+        rig.runSeconds(1);
+    }
+
     void reboot(SimServer server) {
         server.machine().cutPower();
         rig.cluster.restart(server.machine());

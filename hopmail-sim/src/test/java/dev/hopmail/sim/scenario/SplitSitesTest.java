@@ -149,6 +149,20 @@ class SplitSitesTest {
                 .noneMatch(server -> SiteRig.knownTo(server.machine()).split());
     }
 
+    @Test
+    void aFailoverFromBeforeTheClusterWasFoundedAfreshStopsNothing() {
+        rig.on("trip", (turn, _) -> turn.effect(Effect.shared("breaker", "tie", "open")));
+        rig.create("a", "host-6");
+        tellAll(new Failover(1, 1, WEST, 0, "earlier", "earlier", true));
+        sites.lose(WEST, SiteLoss.Kind.POWER_CUT);
+        sites.failOverTo(EAST);
+
+        rig.send("a", "trip");
+
+        rig.until(() -> !rig.breakerActions.isEmpty());
+        assertThat(SiteRig.knownTo(rig.machine("host-6")).history().alone()).isEqualTo(EAST);
+    }
+
     private void tellAll(Failover claim) {
         for (SimMachine liar :
                 List.of(rig.machine("host-6"), rig.cluster.clientMachines().getFirst())) {
