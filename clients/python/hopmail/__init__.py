@@ -4,7 +4,7 @@ from .client import Broadcast, Client
 from .errors import DeadLetters, FeedBreak, HopmailError, PartlySent, Unsettled
 from .feeds import FeedPage, FeedRecord
 from .filters import Filter
-from .holds import Hold
+from .holds import Hold, IncompleteHolds
 from .messages import Json, Message
 from .sender import Receipt, Sender
 from .source import Gap, Record, Source
@@ -20,6 +20,7 @@ __all__ = [
     "Gap",
     "Hold",
     "HopmailError",
+    "IncompleteHolds",
     "Json",
     "Message",
     "PartlySent",

@@ -11,7 +11,7 @@ from typing import Any
 from .errors import FeedBreak, HopmailError
 from .feeds import FeedPage, page_of
 from .filters import Filter, conditions, require_filled
-from .holds import Hold, hold_of
+from .holds import Hold, IncompleteHolds, hold_of
 from .messages import Json, encode, fields_of, value_in
 from .sender import Sender
 from .source import Source
@@ -140,7 +140,12 @@ class Client:
             "POST", "/v1/holds", encode(body), {"Idempotency-Key": uuid.uuid4().hex}, wait=HOLD_WAIT_SECONDS))
 
     def holds(self) -> list[Hold]:
-        return [hold_of(status) for status in self._transport.call("GET", "/v1/holds")["holds"]]
+        """Every hold. Unless the roster and every depot answer, it raises `IncompleteHolds`, which has those that were found."""
+        answer = self._transport.call("GET", "/v1/holds")
+        holds = [hold_of(status) for status in answer["holds"]]
+        if not answer.get("complete", True):
+            raise IncompleteHolds(holds)
+        return holds
 
     def release_hold(self, id: str) -> list[int]:
         """Ends a hold. Gives the depots that have yet to confirm that, and may refuse commands meanwhile."""

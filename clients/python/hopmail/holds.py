@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from .errors import HopmailError
 from .messages import Json
 
 
@@ -24,6 +25,14 @@ class Hold:
     depots_lacking: list[int]
     roster_has_it: bool
     attempts: list[Json]
+
+
+class IncompleteHolds(HopmailError):
+    """The roster or a depot did not answer. Other holds than these `holds` may be in force, and one of these may be released."""
+
+    def __init__(self, holds: list[Hold]) -> None:
+        super().__init__("timeout", "the roster or a depot did not answer, so there may be holds that are not listed")
+        self.holds = holds
 
 
 def hold_of(status: Json) -> Hold:

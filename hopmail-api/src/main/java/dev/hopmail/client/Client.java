@@ -187,8 +187,13 @@ public interface Client extends AutoCloseable {
      */
     CompletableFuture<HoldStatus> hold(HoldScope scope, String person, String reason);
 
-    /** Every hold that the roster or a depot has, with where it is in force. */
-    CompletableFuture<List<HoldStatus>> holds();
+    /** Every hold, with where it is in force. It fails with {@link Problem#TIMEOUT} unless the roster and every depot answer. */
+    default CompletableFuture<List<HoldStatus>> holds() {
+        return knownHolds().thenApply(HoldList::all);
+    }
+
+    /** The holds of the groups that answer within 3 s, and whether those are all. */
+    CompletableFuture<HoldList> knownHolds();
 
     /** Ends a hold, which needs the roster. Gives the depots that have yet to confirm that, and may refuse commands meanwhile. */
     CompletableFuture<List<Integer>> releaseHold(String id);

@@ -3,6 +3,7 @@ package dev.hopmail.cli.cluster;
 import dev.hopmail.cli.Output;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.cluster.Names;
@@ -120,18 +121,24 @@ public final class HoldCommand {
         }
     }
 
-    @Command(name = "list", description = "List the holds, and say where each is still pending.")
+    @Command(
+            name = "list",
+            description =
+                    "List the holds, and say where each is still pending. It exits with 3 if the list may be incomplete.")
     static final class Listing extends OperatorCommand {
         @Override
         int run(Operator operator) {
-            List<HoldStatus> holds = operator.holds();
-            output.print(holds, () -> describe(holds));
-            return 0;
+            HoldList list = operator.holds();
+            output.print(list.holds(), () -> describe(list.holds(), list.complete()));
+            if (!list.complete()) {
+                output.progress("The list is INCOMPLETE: " + HoldList.INCOMPLETE + ". See: hopmail status");
+            }
+            return list.complete() ? 0 : PENDING;
         }
 
-        private void describe(List<HoldStatus> holds) {
+        private void describe(List<HoldStatus> holds, boolean complete) {
             if (holds.isEmpty()) {
-                output.line("Nothing is held.");
+                output.line(complete ? "Nothing is held." : "It is not known whether anything is held.");
                 return;
             }
             Table table = new Table("ID", "STATE", "COVERS", "PERSON", "PLACED", "REASON");
@@ -160,7 +167,7 @@ public final class HoldCommand {
                     + numbers(status.depotsLacking()) + ". They may know of more attempts that can still land.");
         }
         if (!status.rosterHasIt()) {
-            output.line(hold + " is not confirmed by the roster, and cannot be released until it is.");
+            output.line(hold + " is not confirmed by the roster. It may be new, or on its way out after a release.");
         }
         if (!status.attempts().isEmpty()) {
             output.line(hold + " cannot call back these attempts, which may still land:");

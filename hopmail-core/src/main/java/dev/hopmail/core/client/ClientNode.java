@@ -13,6 +13,7 @@ import dev.hopmail.client.Failure;
 import dev.hopmail.client.FeedInfo;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.HopmailException;
@@ -363,7 +364,7 @@ public final class ClientNode implements Node, Client {
     }
 
     @Override
-    public CompletableFuture<List<HoldStatus>> holds() {
+    public CompletableFuture<HoldList> knownHolds() {
         return submit(() -> HoldCalls.list(env, calls));
     }
 

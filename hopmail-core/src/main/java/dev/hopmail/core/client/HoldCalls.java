@@ -1,6 +1,7 @@
 package dev.hopmail.core.client;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.HopmailException;
@@ -11,6 +12,8 @@ import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.node.Env;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,14 @@ final class HoldCalls {
     private final CompletableFuture<HoldCalls> done = new CompletableFuture<>();
     private boolean refreshing;
 
+    /** By depot, when the question went that it has last answered. */
+    private final Map<Integer, Long> askedNanos = new HashMap<>();
+
+    /** By depot, since when that answer tells of the agents that have left it. */
+    private final Map<Integer, Long> recallsNanos = new HashMap<>();
+
+    private long pendingNanos;
+
     /** A depot is asked again until its answer is {@code settled}. */
     private HoldCalls(Env env, Calls calls, HoldRequest request, Predicate<HoldAnswer.Standing> settled) {
         this.env = env;
@@ -84,8 +95,12 @@ final class HoldCalls {
         if (allHeard() && !refusals.isEmpty() && answers.keySet().stream().allMatch(this::isSettled)) {
             return true;
         }
+        if (tally().statuses().stream().noneMatch(HoldStatus::inForce)) {
+            pendingNanos = env.nanos();
+            return false;
+        }
         return (allHeard() || env.nanos() - beganNanos >= COURTESY_NANOS)
-                && tally().statuses().stream().anyMatch(HoldStatus::inForce);
+                && (outrun().isEmpty() || env.nanos() - pendingNanos >= COURTESY_NANOS);
     }
 
     private HoldStatus placed() {
@@ -99,19 +114,24 @@ final class HoldCalls {
                 .orElseThrow(() -> failure("the hold may or may not be placed, and is not in force"));
     }
 
-    static CompletableFuture<List<HoldStatus>> list(Env env, Calls calls) {
+    static CompletableFuture<HoldList> list(Env env, Calls calls) {
         return calls.topology().thenCompose(_ -> {
             HoldCalls call = new HoldCalls(env, calls, new HoldRequest.Read(""), _ -> true);
-            return call.run(LISTING_NANOS, () -> call.allHeard() && !call.refreshing)
+            return call.run(
+                            LISTING_NANOS,
+                            () -> call.allHeard()
+                                    && !call.refreshing
+                                    && call.outrun().isEmpty())
                     .thenApply(HoldCalls::listed);
         });
     }
 
-    private List<HoldStatus> listed() {
+    private HoldList listed() {
         if (answers.isEmpty()) {
             throw failure("the holds are not known");
         }
-        return tally().statuses();
+        HoldTally tally = tally();
+        return new HoldList(tally.statuses(), tally.heardAll());
     }
 
     /** Gives the depots that may still have it, or may yet refuse a new command for it. */
@@ -147,8 +167,10 @@ final class HoldCalls {
             done.complete(this);
             return;
         }
+        Set<Integer> outrun = outrun();
         List.copyOf(asked).stream()
-                .filter(group -> !busy.contains(group) && !refusals.containsKey(group) && !isSettled(group))
+                .filter(group -> !busy.contains(group) && !refusals.containsKey(group))
+                .filter(group -> !isSettled(group) || outrun.contains(group))
                 .forEach(this::ask);
         if (!refreshing && !tally().mapIsCurrent()) {
             refreshing = true;
@@ -159,16 +181,38 @@ final class HoldCalls {
 
     private void ask(int group) {
         busy.add(group);
+        long sentNanos = env.nanos();
         var _ = calls.start(calls.to(new Attempt.Leader(group), request)).whenComplete((answer, thrown) -> {
             busy.remove(group);
             if (answer instanceof HoldAnswer.Standing standing) {
                 answers.put(group, standing);
                 asked.addAll(standing.depots());
+                if (group != ClusterMap.ROSTER && !standing.holds().isEmpty()) {
+                    askedNanos.put(group, sentNanos);
+                    recallsNanos.put(group, env.nanos() - standing.recallNanos());
+                }
             } else if (Calls.cause(thrown).problem() != Problem.TIMEOUT) {
                 answers.remove(group);
                 refusals.put(group, Calls.cause(thrown));
             }
         });
+    }
+
+    /**
+     * The depots whose answers are too old to go with another's. An agent may have come to one of them since, from a depot
+     * whose leader cannot tell of it, because it is new or has forgotten.
+     */
+    private Set<Integer> outrun() {
+        Set<Integer> outrun = new TreeSet<>();
+        recallsNanos.values().stream()
+                .max(Comparator.comparing(nanos -> nanos - beganNanos))
+                .filter(_ -> askedNanos.size() > 1)
+                .ifPresent(latest -> askedNanos.forEach((depot, nanos) -> {
+                    if (nanos - latest < 0 && !refusals.containsKey(depot)) {
+                        outrun.add(depot);
+                    }
+                }));
+        return outrun;
     }
 
     private boolean isSettled(int group) {
@@ -187,7 +231,7 @@ final class HoldCalls {
     }
 
     private HoldTally tally() {
-        return new HoldTally(calls.knownTopology(), asked, answers);
+        return new HoldTally(calls.knownTopology(), asked, answers, outrun());
     }
 
     private HopmailException failure(String consequence) {

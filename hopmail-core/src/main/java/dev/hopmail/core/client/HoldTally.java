@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 final class HoldTally {
     private final Topology topology;
     private final Set<Integer> depots;
+    private final Set<Integer> outrun;
     private final Map<Integer, HoldAnswer.Standing> answers;
 
     /** By group and id. */
@@ -31,7 +32,9 @@ final class HoldTally {
 
     private final Map<String, Hold> holds = new LinkedHashMap<>();
 
-    HoldTally(Topology topology, Set<Integer> groups, Map<Integer, HoldAnswer.Standing> answers) {
+    /** {@code outrun} has the depots whose lists of attempts are too old to rely on. */
+    HoldTally(Topology topology, Set<Integer> groups, Map<Integer, HoldAnswer.Standing> answers, Set<Integer> outrun) {
+        this.outrun = outrun;
         this.topology = topology;
         this.answers = answers;
         this.depots = new TreeSet<>(groups);
@@ -62,6 +65,24 @@ final class HoldTally {
     boolean mapIsCurrent() {
         return answers.values().stream()
                 .allMatch(standing -> standing.mapVersion() <= topology.map().version());
+    }
+
+    boolean heardAll() {
+        return answers.containsKey(ClusterMap.ROSTER) && answers.keySet().containsAll(depots);
+    }
+
+    /** Whether a group lacks it that has a newer book than all that have it. Those will drop it as soon as they hear. */
+    private boolean mayBeReleased(Hold hold) {
+        long having = 0;
+        long lacking = 0;
+        for (Map.Entry<Integer, HoldAnswer.Standing> answer : answers.entrySet()) {
+            if (held.getOrDefault(answer.getKey(), Map.of()).containsKey(hold.id())) {
+                having = Math.max(having, answer.getValue().book());
+            } else {
+                lacking = Math.max(lacking, answer.getValue().book());
+            }
+        }
+        return lacking > having;
     }
 
     List<HoldStatus> statuses() {
@@ -113,6 +134,9 @@ final class HoldTally {
                         .forEach(host -> pending.add(host.name()));
                 continue;
             }
+            if (outrun.contains(depot)) {
+                lacking.add(depot);
+            }
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
             waitedFor(standing, aged, topology).forEach(pending::add);
             merge(attempts, covered(scope, standing.attempts()).toList());
@@ -127,7 +151,7 @@ final class HoldTally {
         }
         return new HoldStatus(
                 hold,
-                pending.isEmpty() && (lacking.isEmpty() || mapIsCurrent()),
+                pending.isEmpty() && (lacking.isEmpty() || mapIsCurrent()) && !mayBeReleased(hold),
                 List.copyOf(pending),
                 lacking,
                 held.getOrDefault(ClusterMap.ROSTER, Map.of()).containsKey(hold.id()),

@@ -4,7 +4,6 @@ import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.store.Footprint;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param limitedTypes the types that command only where a grant says. A type stays here when its last grant goes, or taking a
  *     grant back would widen what it may do
  * @param signOn null if only certificates are taken
- * @param approvalDevices those whose commands need a second person, {@linkplain HoldScope#fold folded} and sorted
+ * @param approvalDevices those whose commands need a second person, {@linkplain HoldScope#tidy tidied} and sorted
  */
 public record Policy(
         long version,
@@ -28,6 +27,10 @@ public record Policy(
     public static final Policy NONE = new Policy(0, List.of(), List.of(), null, List.of());
 
     private static final String CHANGE = "policy:";
+
+    public Policy {
+        approvalDevices = ApprovalDevices.of(approvalDevices);
+    }
 
     /** The entry of {@link ClusterMap#revoked} that stands for one change. Its time sets it apart from another history's. */
     public static String change(long mapVersion, long micros) {
@@ -55,13 +58,13 @@ public record Policy(
         return new Policy(version, grants, limitedTypes, provider, approvalDevices);
     }
 
-    public Policy withApprovalDevices(Collection<String> folded) {
+    public Policy withApprovalDevices(Collection<String> tidied) {
         return new Policy(
-                version, grants, limitedTypes, signOn, folded.stream().sorted().toList());
+                version, grants, limitedTypes, signOn, tidied.stream().sorted().toList());
     }
 
     public boolean requiresApproval(String device) {
-        return !approvalDevices.isEmpty() && Collections.binarySearch(approvalDevices, HoldScope.fold(device)) >= 0;
+        return !approvalDevices.isEmpty() && ApprovalDevices.of(approvalDevices).covers(device);
     }
 
     /** Whether it has a word on any command. */

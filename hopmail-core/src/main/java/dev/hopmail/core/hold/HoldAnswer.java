@@ -34,7 +34,17 @@ public sealed interface HoldAnswer extends Answer {
             long mapVersion,
             List<Integer> depots,
             long book)
-            implements HoldAnswer {}
+            implements HoldAnswer {
+        /** Less than the time for which a leader remembers the attempts of an agent that has left. */
+        private static final long MOST_RECALL_NANOS = 30_000_000_000L;
+
+        /** For at least this long before the answer, no agent with an attempt has left unlisted. */
+        public long recallNanos() {
+            return Math.min(
+                    MOST_RECALL_NANOS,
+                    1_000 * holds.stream().mapToLong(Aged::ageMicros).max().orElse(0));
+        }
+    }
 
     /** A hold, and for how long this leader has known that it is committed. */
     record Aged(Hold hold, long ageMicros) {}

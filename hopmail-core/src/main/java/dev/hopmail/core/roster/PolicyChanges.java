@@ -11,9 +11,10 @@ import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides changes to who may do what. */
@@ -81,12 +82,15 @@ final class PolicyChanges {
     }
 
     void requireApproval(RosterRequest.RequireApproval order) {
-        Set<String> devices = new HashSet<>(policy.approvalDevices());
+        Map<String, List<String>> devices = policy.approvalDevices().stream()
+                .collect(Collectors.groupingBy(HoldScope::fold, HashMap::new, Collectors.toList()));
         for (String device : order.devices()) {
             String folded = HoldScope.fold(Limits.checkText("a device's", device));
             if (folded.isEmpty()) {
                 throw new IllegalArgumentException("a device's name must not be blank");
-            } else if (order.required() ? devices.add(folded) : devices.remove(folded)) {
+            } else if (order.required()
+                    ? devices.putIfAbsent(folded, List.of(HoldScope.tidy(device))) == null
+                    : devices.remove(folded) != null) {
                 decision.audit(order.required() ? "require approval" : "end approval", device, "");
             } else if (!order.required()) {
                 throw new HopmailException(Problem.CONFLICT, device + " requires no approval");
@@ -96,7 +100,8 @@ final class PolicyChanges {
                         Problem.CONFLICT, "at most " + MOST_GRANTS + " devices can require approval");
             }
         }
-        adopt(policy.withApprovalDevices(devices));
+        adopt(policy.withApprovalDevices(
+                devices.values().stream().flatMap(List::stream).toList()));
     }
 
     /** A limit on a misspelt type would bind nobody. */

@@ -19,14 +19,12 @@ final class HoldRoutes {
             Route.post("/v1/holds", HoldRoutes::place),
             Route.delete("/v1/holds/{id}", HoldRoutes::release, "era"));
 
-    record Holds(List<HoldStatus> holds) {}
-
     record Released(List<Integer> depotsUnconfirmed) {}
 
     private HoldRoutes() {}
 
     private static void list(Call call) {
-        call.answer(new Holds(call.await(call.client().holds())));
+        call.answer(call.await(call.client().knownHolds()));
     }
 
     private static void place(Call call) {

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.HopmailException;
@@ -207,8 +208,8 @@ public final class Operator {
         return await(client.hold(null, scope, person, reason, wait));
     }
 
-    public List<HoldStatus> holds() {
-        return await(client.holds());
+    public HoldList holds() {
+        return await(client.knownHolds());
     }
 
     /** Gives the depots that have yet to confirm it. */

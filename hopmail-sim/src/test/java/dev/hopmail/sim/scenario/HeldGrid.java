@@ -41,7 +41,7 @@ abstract class HeldGrid extends RestoredGrid {
     }
 
     List<HoldStatus> holds() {
-        return grid.await(grid.client.holds());
+        return grid.await(grid.client.knownHolds()).holds();
     }
 
     void release(HoldStatus status) {

@@ -184,9 +184,12 @@ final class HoldReports {
             attempts.add(attempt(
                     open,
                     lost.equals(Holders.UNRECORDED) ? open.effect().act().host() : lost.host(),
-                    "its host never answered, and may only be frozen"));
+                    "its host never answered, and may only be frozen. It may also wait in a proxy or gateway"));
         }
-        if (attempts.isEmpty() || (holders.open().isEmpty() && open.effect().uncertain())) {
+        // A shared command's earlier attempt may have left any host.
+        boolean explained = holders.open().stream()
+                .anyMatch(lost -> lost.host().equals(open.effect().act().host()));
+        if (attempts.isEmpty() || (open.effect().uncertain() && !explained)) {
             attempts.add(attempt(
                     open, open.effect().act().host(), "it got no final answer, and may wait in a proxy or gateway"));
         }
