@@ -107,6 +107,7 @@ public final class Bridge implements Executor, AutoCloseable {
 
     final Warnings warnings = new Warnings();
     final DeadLetters deadLetters;
+    private final RotationCheck rotation;
     final Notebook notebook;
     final RosterNotes roster;
 
@@ -145,6 +146,8 @@ public final class Bridge implements Executor, AutoCloseable {
         era = client.era().join();
         deadLetters = new DeadLetters(settings.deadLetters(), warnings);
         notebook = new Notebook(stateFolder(), warnings);
+        rotation = new RotationCheck(settings.deadLetters(), deadLetters, notebook);
+        rotation.run();
         roster = new RosterNotes(internals.roster(), settings.prefix(), warnings);
     }
 
@@ -541,6 +544,7 @@ public final class Bridge implements Executor, AutoCloseable {
 
     private void runSettled() {
         deadLetters.sync();
+        rotation.run();
         if (sidings != null) {
             sidings.sync();
         }

@@ -63,8 +63,17 @@ final class KafkaLetters {
                 bridge.notebook.put(countKey(parts[1]), parts[2]);
             }
         }
+        if (!known.isEmpty()
+                && ofPartitions.stream().map(KafkaLetters::split).anyMatch(kept -> mayHaveDropped(kept, known))) {
+            gap(" may be an older copy, since the offsets name only the latest " + MOST_STAMPS
+                    + " folders with dead letters");
+        }
         folder = known.isEmpty() ? newId() : known;
         bridge.notebook.put(folderKey, folder);
+    }
+
+    private static boolean mayHaveDropped(List<String> stamps, String ofFolder) {
+        return stamps.size() == MOST_STAMPS && stamps.stream().noneMatch(stamp -> stamp.startsWith(ofFolder + "."));
     }
 
     private long noted(String ofRun) {

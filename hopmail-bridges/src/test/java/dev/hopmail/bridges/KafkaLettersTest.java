@@ -3,6 +3,7 @@ package dev.hopmail.bridges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,34 @@ class KafkaLettersTest {
         }
         assertThat(home.resolve("moved")).isEmptyFile();
         assertThat(home.resolve("image")).content().hasLineCount(1).contains("is an older copy");
+    }
+
+    @Test
+    void aFileThatIsGoneIsOneGapAndARenamedOneIsNone() throws IOException {
+        for (String disk : List.of("renamed", "deleted")) {
+            stamps = "";
+            run(disk, 1);
+            run(disk, 0);
+            Files.move(home.resolve(disk), home.resolve("old"));
+            if (disk.equals("deleted")) {
+                Files.delete(home.resolve("old"));
+            }
+            run(disk, 0);
+            run(disk, 0);
+            Files.deleteIfExists(home.resolve("old"));
+        }
+        assertThat(home.resolve("renamed")).isEmptyFile();
+        assertThat(home.resolve("deleted")).content().hasLineCount(1).contains("may be lost");
+    }
+
+    @Test
+    void aFolderThatTheOffsetsNoLongerNameIsOneGap() throws IOException {
+        for (int disk = 0; disk < 9; disk++) {
+            run("disk-" + disk, 1);
+        }
+        run("disk-0", 0);
+        run("disk-0", 0);
+        assertThat(home.resolve("disk-0")).content().hasLineCount(2).contains("may be an older copy");
     }
 
     @Test

@@ -15,8 +15,10 @@ import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedCollection;
@@ -33,20 +35,20 @@ final class SourceWriter {
     private static final long FIRST_PAUSE_NANOS = 20_000_000;
     private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
 
-    /** Among a log's records the order is theirs. Boots have none, so no record waits for another boot's. */
-    private record Place(Epoch epoch, long position) {
-        static final Comparator<Place> ORDER = Comparator.comparing((Place place) -> place.epoch.boot())
+    /** Boots have no order of their own, so each has the rank at which it was first handed in. */
+    private record Place(int bootRank, Epoch epoch, long position) {
+        static final Comparator<Place> ORDER = Comparator.comparingInt(Place::bootRank)
                 .thenComparingLong(place -> place.epoch.number())
                 .thenComparingLong(Place::position);
 
-        Place(SourceEntry entry) {
-            this(entry.epoch(), entry.position());
+        /** Those of the places that can no longer be saved once this one is. Another boot's still can. */
+        NavigableSet<Place> passedIn(NavigableSet<Place> places) {
+            return places.subSet(
+                    new Place(bootRank, epoch.isOfLog() ? Epoch.ofLog(0) : epoch, SourceMark.NONE), true, this, false);
         }
 
-        /** Those of the places that come before this one. */
-        NavigableSet<Place> predecessorsIn(NavigableSet<Place> places) {
-            return places.subSet(
-                    new Place(epoch.isOfLog() ? Epoch.ofLog(0) : epoch, SourceMark.NONE), true, this, false);
+        String text() {
+            return "position " + position + (epoch.isBoot() ? " of " + epoch.text() : "");
         }
     }
 
@@ -60,6 +62,8 @@ final class SourceWriter {
     private final NavigableSet<Place> owed = new TreeSet<>(Place.ORDER);
     /** The positions that later records may pass, until one has told the agent so. */
     private final NavigableSet<Place> givenUp = new TreeSet<>(Place.ORDER);
+
+    private final Map<String, Integer> bootRanks = new HashMap<>(2);
 
     private boolean busy;
     private boolean withdrawn;
@@ -89,13 +93,16 @@ final class SourceWriter {
         }
     }
 
+    private Place placeOf(SourceEntry entry) {
+        Epoch epoch = entry.epoch();
+        // A record that was refused for naming no boot comes again under one, and must not wait for itself.
+        int rank = epoch.isBoot() ? bootRanks.computeIfAbsent(epoch.boot(), _ -> bootRanks.size()) : Integer.MAX_VALUE;
+        return new Place(rank, epoch, entry.position());
+    }
+
     private void addNew(SourceEntry entry) {
-        Place place = new Place(entry);
-        Place earlier = owed.isEmpty()
-                ? null
-                : place.predecessorsIn(owed).descendingSet().stream()
-                        .findFirst()
-                        .orElse(null);
+        Place place = placeOf(entry);
+        Place earlier = owed.lower(place);
         if (earlier == null) {
             owed.remove(place);
         } else if (queue.isEmpty() && earlier.epoch().equals(entry.epoch())) {
@@ -105,9 +112,7 @@ final class SourceWriter {
         } else {
             leaveUnsettled(
                     entry,
-                    new HopmailException(
-                            Problem.OUT_OF_ORDER,
-                            "position " + place.predecessorsIn(owed).first().position() + " must be sent again first"));
+                    new HopmailException(Problem.OUT_OF_ORDER, owed.first().text() + " must be sent again first"));
             return;
         }
         entries.put(entry.id(), entry);
@@ -121,7 +126,7 @@ final class SourceWriter {
     private void leaveUnsettled(SourceEntry entry, HopmailException failure) {
         // After a restore no later record can be saved either, and each should say why.
         if (failure.problem() != Problem.WENT_BACK) {
-            owed.add(new Place(entry));
+            owed.add(placeOf(entry));
         }
         entry.fail(failure);
     }
@@ -185,7 +190,7 @@ final class SourceWriter {
                             || !entry.id().options().equals(first.id().options()))) {
                 break;
             }
-            Place passed = givenUp.lower(new Place(entry));
+            Place passed = givenUp.lower(placeOf(entry));
             boolean passesOne = passed != null && passed.epoch().equals(entry.epoch()) && passed.position() > previous;
             letters.add(passesOne ? entry.letter.passingOne() : entry.letter);
             previous = entry.position();
@@ -226,12 +231,12 @@ final class SourceWriter {
         for (Fate fate : ingested.fates()
                 .subList(0, Math.min(queue.size(), ingested.fates().size()))) {
             SourceEntry entry = queue.removeFirst();
-            Place place = new Place(entry);
+            Place place = placeOf(entry);
             owed.remove(place);
             // A doubtful record may be from before the source was forgotten, and then says nothing of lower positions.
             if (fate != Fate.DOUBTFUL && fate != Fate.REPORTED_ELSEWHERE && !(owed.isEmpty() && givenUp.isEmpty())) {
-                place.predecessorsIn(owed).clear();
-                place.predecessorsIn(givenUp).clear();
+                place.passedIn(owed).clear();
+                place.passedIn(givenUp).clear();
                 givenUp.remove(place);
             }
             entry.settle(fate, gapBefore(entry, ingested.gaps()));
@@ -268,7 +273,7 @@ final class SourceWriter {
             env.schedule(pauseNanos, this::sendBatch);
             pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
         } else {
-            letPass(new Place(first));
+            letPass(placeOf(first));
             queue.removeFirst().fail(failure);
             env.execute(this::sendBatch);
         }

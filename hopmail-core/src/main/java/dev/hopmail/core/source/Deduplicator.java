@@ -38,7 +38,8 @@ public final class Deduplicator {
         String former = declared.formerName();
         if (epoch.isBoot()) {
             // Before epochs, a source gave each boot a name of its own.
-            inherit(progressOf(source + "/" + epoch.boot()));
+            Progress named = progressOf(source + "/" + epoch.boot());
+            inherit(named.standsAlone() ? Progress.NONE : named);
             inheritFromHosts(former.isEmpty() ? "" : former + "/" + epoch.boot(), true);
             floors.add(new Floor(progress));
         }
@@ -84,10 +85,7 @@ public final class Deduplicator {
         }
         Fate here = letter.position() <= own.last() ? own.ofRepeat(letter) : null;
         if (here != null && here != Fate.REUSED) {
-            progress.gaps().stream()
-                    .filter(gap ->
-                            gap.position() == letter.position() && gap.epoch().equals(epoch))
-                    .forEach(gaps::add);
+            retellJump(letter.position());
             return here;
         }
         Fate earlier = epoch.isOfLog() ? judgeInLog(letter) : judgeByFloors(letter);
@@ -95,6 +93,22 @@ public final class Deduplicator {
             noteReuse(letter);
         }
         return earlier == null ? here : earlier;
+    }
+
+    /** The answer that first told of it may have been lost. */
+    private void retellJump(long position) {
+        long missed = progress.gaps().stream()
+                .filter(gap -> gap.position() == position && gap.epoch().equals(epoch))
+                .mapToLong(Gap::missed)
+                .findFirst()
+                .orElseGet(() -> !declared.counts()
+                        ? 0
+                        : position == own.first()
+                                ? missedAtStart(position, progress.before(own))
+                                : own.omissions().justBelow(position));
+        if (missed > 0) {
+            gaps.add(new Gap(epoch, position, missed));
+        }
     }
 
     private @Nullable Fate judgeByFloors(SourceLetter letter) {
@@ -139,13 +153,15 @@ public final class Deduplicator {
             return source + " has declared " + latest.text() + ", so each new record must give its "
                     + (latest.isBoot() ? "boot" : "epoch");
         }
-        for (int slash = source.indexOf('/'); epoch.isOnly() && slash > 0; slash = source.indexOf('/', slash + 1)) {
+        boolean mayBeBoot = epoch.isOnly() && !progress.standsAlone();
+        for (int slash = source.indexOf('/'); mayBeBoot && slash > 0; slash = source.indexOf('/', slash + 1)) {
             String parent = source.substring(0, slash);
             Epoch boot = new Epoch(source.substring(slash + 1), Epoch.ONLY.number());
             SourceMark mark = marks.of(parent);
             if (boot.isBoot()
                     && mark != null
                     && mark.progress() != null
+                    && !mark.progress().standsAlone()
                     && mark.progress().of(boot) != null) {
                 return source + " now goes on as " + boot.text() + " of " + parent + "; send its records so";
             }
@@ -180,10 +196,13 @@ public final class Deduplicator {
         return missed > 0 || !declared.onlyAfterJump();
     }
 
-    /** An agent may join a counter anywhere, so its first record from the source is no jump. */
     private long missedBefore(long position) {
-        EpochMark previous = own.isEmpty() ? progress.latest() : own;
-        if (own.isEmpty() && epoch.isBoot()) {
+        return own.isEmpty() ? missedAtStart(position, progress.latest()) : position - own.last() - 1;
+    }
+
+    /** Before an epoch's first record. An agent may join a counter anywhere, so its first record from the source is no jump. */
+    private long missedAtStart(long position, EpochMark previous) {
+        if (epoch.isBoot()) {
             return previous.epoch().isBoot() ? position - declared.countsFrom() : 0;
         }
         return previous.isEmpty() ? 0 : position - previous.last() - 1;

@@ -40,6 +40,14 @@ public record Omissions(long[] bounds, long[] doubted) {
                 Arrays.copyOfRange(bounds, 2 * gaps, bounds.length), new long[] {from, bounds[2 * gaps - 1]});
     }
 
+    /** How many positions were passed just below that saved one. */
+    long justBelow(long position) {
+        int at = Arrays.binarySearch(bounds, position);
+        // The end of one gap may also begin the next.
+        int end = at % 2 == 0 && at > 0 && bounds[at - 1] == position ? at - 1 : at;
+        return end % 2 == 1 ? position - bounds[end - 1] - 1 : 0;
+    }
+
     /** The fate of a record that was or may have been left out. */
     Optional<Fate> fateAt(long position) {
         if (isInside(doubted, position)) {

@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param forgottenMicros the latest time of any record from before an operator had the source forgotten
  * @param missed how many positions its counter has jumped, in all
  * @param gaps the latest of those jumps, oldest first
+ * @param standsAlone whether it is known not to be, and not to go on from, a source that had a name for each boot
  */
 @Since(8)
-public record Progress(List<EpochMark> epochs, long droppedThrough, long forgottenMicros, long missed, List<Gap> gaps) {
-    public static final Progress NONE = new Progress(List.of(), -1, SourceLetter.NO_TIME, 0, List.of());
+public record Progress(
+        List<EpochMark> epochs,
+        long droppedThrough,
+        long forgottenMicros,
+        long missed,
+        List<Gap> gaps,
+        @Since(9) boolean standsAlone) {
+    public static final Progress NONE = new Progress(List.of(), -1, SourceLetter.NO_TIME, 0, List.of(), false);
 
     private static final int DETAILED_EPOCHS = 2;
     private static final int MOST_GAPS = 16;
@@ -53,7 +60,7 @@ public record Progress(List<EpochMark> epochs, long droppedThrough, long forgott
             next.set(aged, next.get(aged).withoutDetail());
         }
         dropOldestGaps(next);
-        return new Progress(List.copyOf(next), droppedThrough, forgottenMicros, missed, gaps);
+        return new Progress(List.copyOf(next), droppedThrough, forgottenMicros, missed, gaps, standsAlone);
     }
 
     private static void dropOldestGaps(List<EpochMark> marks) {
@@ -74,20 +81,30 @@ public record Progress(List<EpochMark> epochs, long droppedThrough, long forgott
     Progress withoutOldestOfLog() {
         List<EpochMark> next = new ArrayList<>(epochs);
         EpochMark dropped = next.remove(epochs.getFirst().epoch().isOnly() ? 1 : 0);
-        return new Progress(List.copyOf(next), dropped.epoch().number(), forgottenMicros, missed, gaps);
+        return new Progress(List.copyOf(next), dropped.epoch().number(), forgottenMicros, missed, gaps, standsAlone);
     }
 
     Progress with(Gap gap) {
         List<Gap> next = new ArrayList<>(gaps.subList(gaps.size() == MOST_GAPS ? 1 : 0, gaps.size()));
         next.add(gap);
         long total = missed + Math.min(gap.missed(), Long.MAX_VALUE - missed);
-        return new Progress(epochs, droppedThrough, forgottenMicros, total, List.copyOf(next));
+        return new Progress(epochs, droppedThrough, forgottenMicros, total, List.copyOf(next), standsAlone);
+    }
+
+    public Progress standingAlone() {
+        return new Progress(epochs, droppedThrough, forgottenMicros, missed, gaps, true);
+    }
+
+    /** The epoch that was last written before that one, or an empty one. */
+    EpochMark before(EpochMark mark) {
+        int at = epochs.indexOf(of(mark.epoch()));
+        return at > 0 ? epochs.get(at - 1) : EpochMark.empty(Epoch.ONLY);
     }
 
     /** It takes any position, but only from a record that is later than all so far. Null if none had a time. */
     public @Nullable Progress forgotten() {
         long newest = epochs.stream().mapToLong(EpochMark::newestMicros).reduce(forgottenMicros, Math::max);
-        return newest == SourceLetter.NO_TIME ? null : new Progress(List.of(), -1, newest, missed, gaps);
+        return newest == SourceLetter.NO_TIME ? null : new Progress(List.of(), -1, newest, missed, gaps, standsAlone);
     }
 
     boolean mayHaveForgotten(SourceLetter letter) {

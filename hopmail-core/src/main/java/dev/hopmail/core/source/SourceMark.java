@@ -53,7 +53,7 @@ public record SourceMark(
                         newestMicros,
                         samples,
                         stretches));
-        return new Progress(epochs, -1, forgottenMicros, 0, List.of());
+        return new Progress(epochs, -1, forgottenMicros, 0, List.of(), false);
     }
 
     /** The heap that any mark is counted with under that name. */

@@ -7,7 +7,6 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.util.function.Consumer;
@@ -90,15 +89,6 @@ final class AddressBookTest {
     @Test
     void manyDo() {
         assertThat(pagesAmidHops(60, 30)).isGreaterThan(6);
-    }
-
-    @Test
-    void theReleaseBeforeIsNotAsked() {
-        Fleet fleet = started(
-                DEPOTS, 0, cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
-
-        new FlowChecks(fleet).drainsBy(6);
-        assertThat(fleet.count(Counter.ADDRESS_PAGES)).isZero();
     }
 
     /** The grid's depots and its share of mail to assets, with a fiftieth of its agents. It prints the journal's figures. */

@@ -3,16 +3,11 @@ package dev.hopmail.sim.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -94,33 +89,6 @@ final class GatheringTest {
     @Test
     void aLargeAgentsPiecesDoNotWait() {
         assertThat(heavyMoveMillis(new Run(250, BUSY))).isLessThan(heavyMoveMillis(new Run(0, BUSY)) * 5 / 4);
-    }
-
-    /** Its hosts and servers would hold every frame for that long, commands and hops too. */
-    @Test
-    void theReleaseBeforeIsToldOfNoGap() {
-        Fleet fleet = new Fleet(
-                3,
-                1,
-                8,
-                4,
-                Capacity.UNLIMITED,
-                SimServer.AMPLE_MEMORY,
-                Tuning.DEFAULT.withGathering(80, 10),
-                cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
-        fleet.team("all", 32, fleet.hosts).rate(0, 1_000).rate(3, 0);
-        Set<Long> told = new HashSet<>();
-        fleet.cluster.network().onHandled((_, _, frame) -> {
-            if (frame instanceof DepotFrame.Pulse pulse) {
-                told.add(pulse.gatherNanos());
-            } else if (frame instanceof GroupFrame.Leading leading) {
-                told.add(leading.gatherNanos());
-            }
-        });
-        fleet.start();
-        new FlowChecks(fleet).drainsBy(5);
-
-        assertThat(told).containsExactly(0L);
     }
 
     private static long slowestMoveMillis(Run run) {

@@ -7,7 +7,6 @@ import dev.hopmail.core.group.Member;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
@@ -95,17 +94,6 @@ final class RelaysTest {
     void aLightLoadUsesNoRelay() {
         assertThat(new Run(SERVERS, 3_000, 5, _ -> {}).fleet.count(Counter.RELAY_FRAMES_SENT))
                 .isZero();
-    }
-
-    @Test
-    void theReleaseBeforeUsesNoRelay() {
-        Run run = new Run(
-                SERVERS,
-                100,
-                5,
-                cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
-
-        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isZero();
     }
 
     /** The fault comes at the third second. */

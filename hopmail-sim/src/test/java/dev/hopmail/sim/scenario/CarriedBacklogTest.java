@@ -18,10 +18,11 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Hops must not keep an agent behind a load that it can bear. Below level 8 a backlog makes each dearer, so its mailbox has a lower cap. */
+/** Hops must not keep an agent behind a load that it can bear.  */
 class CarriedBacklogTest {
     private static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
 
@@ -40,7 +41,7 @@ class CarriedBacklogTest {
 
     /** It gets 200 messages a second, and every fortieth needs a command in the other district. */
     @ParameterizedTest
-    @CsvSource({"0, 7", "15, 7", "0, 8", "15, 8"})
+    @CsvSource({"0, 8", "15, 8", "0, 9", "15, 9"})
     void anAgentWithErrandsCatchesUpAfterAnAbsenceOf(int seconds, int level) {
         Substations grid = new Substations(1, 2, Map.of(), atLevel(level));
         grid.cluster
@@ -79,10 +80,9 @@ class CarriedBacklogTest {
         assertThat(sent - count(grid, CREW)).as("messages not handled").isLessThan(100);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 7, false", "5, 7, true", "5, 8, false"})
-    void aSourcesOldRecordLowersTheCapOnlyBelowLevel8AndOnceItHasBeenCarriedFar(int moves, int level, boolean capped) {
-        Rig rig = new Rig(3, 3, 6, 2, Tuning.DEFAULT, atLevel(level));
+    @Test
+    void aSourcesOldRecordThatIsCarriedFarLowersNoCap() {
+        Rig rig = new Rig(3, 3, 6, 2, Tuning.DEFAULT, _ -> {});
         rig.create("a", "host-1");
         Runnable move = () -> rig.move("a", rig.hostOf("a").equals("host-1") ? "host-5" : "host-1");
         IntStream.range(0, 6).forEach(_ -> move.run());
@@ -91,7 +91,7 @@ class CarriedBacklogTest {
         rig.await(rig.client.pause("a"));
         rig.await(source.send("a", 0, Instant.ofEpochSecond(1), "block"));
         rig.block("a");
-        IntStream.range(0, moves).forEach(_ -> move.run());
+        IntStream.range(0, 5).forEach(_ -> move.run());
         rig.await(rig.client.resume("a"));
 
         var receipts = IntStream.range(1, 2_000)
@@ -100,6 +100,6 @@ class CarriedBacklogTest {
         rig.runSeconds(3);
 
         assertThat(receipts.getLast().isDone() && receipts.getLast().join().acknowledged())
-                .isEqualTo(!capped);
+                .isTrue();
     }
 }

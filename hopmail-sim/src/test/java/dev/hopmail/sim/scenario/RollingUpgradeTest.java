@@ -2,11 +2,11 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
-import dev.hopmail.api.StateKey;
-import dev.hopmail.client.AgentState;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.MemoryStore;
@@ -18,30 +18,23 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
-import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.uplink.Action;
-import dev.hopmail.core.uplink.Actions;
-import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that was founded on the previous release. */
@@ -169,25 +162,6 @@ class RollingUpgradeTest {
     }
 
     @Test
-    void beforeFinalisingALeaderLeavesAGrossStallAndReturnsThoughTheRosterIsToldNothing() {
-        rig.cluster.machines().forEach(machine -> install(machine, NEW));
-        rig.runSeconds(15);
-        List<Frame> reports = new ArrayList<>();
-        rig.network.tap((_, _, frame, _) -> !(frame instanceof RosterFrame.Vitals) || reports.add(frame));
-        int depot = rig.depotOf("host-1");
-        SimServer stalled = rig.leaderOf(depot);
-
-        Runnable mend = Objects.requireNonNull(stalled.machine().process()).starve(0.8);
-        rig.runSeconds(3);
-        assertThat(rig.leaderOf(depot)).isNotSameAs(stalled);
-        mend.run();
-        rig.runSeconds(15);
-
-        assertThat(rig.leaderOf(depot)).isSameAs(stalled);
-        assertThat(reports).isEmpty();
-    }
-
-    @Test
     void aNewServerWithAnEmptyDiskLeavesTheLevelAlone() {
         SimServer server = rig.leaderOf(ClusterMap.ROSTER);
         server.machine().kill();
@@ -232,14 +206,16 @@ class RollingUpgradeTest {
         machine.install(Release.firstOf(OLD.newest() - 1));
         ClientNode old = rig.cluster.connect(machine, Duration.ofSeconds(30));
         upgradeAllBut();
-        rig.on("write", (turn, _) -> turn.set(StateKey.bytes("raw"), new byte[] {'1', '7'}));
         rig.create("a", "host-1");
-        rig.await(old.sender("ops").ask("a", "write"));
+        SourceRig records = new SourceRig(rig);
+        records.send(records.source("ops/log").boot("b1"), 0, 3);
 
-        assertThat(rig.await(rig.client.read("a")).rawKeys()).containsExactly("raw");
-        AgentState told = rig.await(old.read("a"));
-        assertThat(told.values()).containsEntry("raw", new byte[] {'1', '7'});
-        assertThat(told.rawKeys()).isEmpty();
+        assertThat(rig.await(rig.client.sources("a")))
+                .extracting(SourcePosition::position, SourcePosition::epoch)
+                .containsExactly(tuple(2L, "boot b1"));
+        assertThat(rig.await(old.sources("a")))
+                .extracting(SourcePosition::position, SourcePosition::epoch)
+                .containsExactly(tuple(2L, ""));
     }
 
     @Test
@@ -353,17 +329,5 @@ class RollingUpgradeTest {
         restore(backUp());
 
         assertRejects(rig.client, Problem.REJECTED);
-    }
-
-    @Test
-    void aHostCannotGetANewActionIntoTheLogEarly() {
-        upgradeAllBut();
-        rig.create("a", "host-1");
-        Actions early = Actions.of(List.of(new Action.Within(0)));
-        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
-                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), early)
-                : frame);
-
-        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "fine"))).hasMessageContaining("needs level 8");
     }
 }

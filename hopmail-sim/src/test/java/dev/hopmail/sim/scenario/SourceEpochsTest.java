@@ -56,6 +56,34 @@ class SourceEpochsTest {
     }
 
     @Test
+    void aNewBootWaitsForAnEarlierBootsUnsettledRecord() {
+        assertThat(rig.await(source.boot("z").send("b", 1, "open")).problem()).isEqualTo(Problem.UNKNOWN_AGENT);
+        rig.create("b", "host-1");
+        Receipt early = rig.await(source.boot("y").send("b", 1, "close"));
+        assertThat(early.problem()).isEqualTo(Problem.OUT_OF_ORDER);
+        assertThat(early.detail()).contains("position 1 of boot z");
+        rig.await(source.boot("z").send("b", 1, "open"));
+        rig.await(source.boot("y").send("b", 1, "close"));
+        assertThat(rig.awaitDiary("b", 2)).containsExactly("open", "close");
+    }
+
+    @Test
+    void aReplayTellsOfEachJumpAgain() {
+        List<Long> told = sendWithJumps();
+        assertThat(told).hasSize(90).contains(1L, 2L, 5L).startsWith(0L);
+        assertThat(sendWithJumps()).isEqualTo(told);
+    }
+
+    private List<Long> sendWithJumps() {
+        return IntStream.range(0, 90)
+                .mapToObj(i -> source.boot("b" + i / 30).counting(0).send("a", 5 + i % 30 * 3 / 2 + i % 30 / 7, "x"))
+                .toList()
+                .stream()
+                .map(sent -> rig.await(sent).missed())
+                .toList();
+    }
+
+    @Test
     void aLogThatIsCutDeliversItsNewRecordsAndNoLateOldOne() {
         records.send(source.epoch(0), 0, 100);
         assertThat(records.send(source.epoch(2), 50, 70)).containsExactly("50 SAVED");
@@ -77,8 +105,7 @@ class SourceEpochsTest {
     @Test
     void aSourceCannotNumberItsRecordsInTwoWays() {
         records.send(source.boot("b"), 0, 10);
-        assertThat(records.send(records.source("ops/log/b").neverRestarts(), 5, 6))
-                .containsExactly("5 CONFLICT");
+
         assertThat(records.send(source.neverRestarts(), 5, 6)).containsExactly("5 CONFLICT");
         assertThat(records.send(source.epoch(1), 5, 6)).containsExactly("5 CONFLICT");
         records.assertActed(10);
@@ -153,6 +180,7 @@ class SourceEpochsTest {
         }
         assertThat(rig.await(source.boot("one more").send("a", 1, "x")).detail())
                 .contains("no room for another boot");
+        source.giveUp("a");
         assertThat(records.send(log.epoch(Limits.EPOCHS), 9_000, 9_001)).containsExactly("9000 SAVED");
         rig.move("a", "host-5");
         assertThat(records.send(log.epoch(0), 0, 1)).containsExactly("0 TOO_OLD");

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A backlog that gathered at level 7 is cut into a head and a tail once the upgrade is finalised. */
+/** A backlog that gathered under the release before is cut into a head and a tail once the upgrade is finalised. */
 class TailsAfterUpgradeTest {
     private static final int ROUNDS = 600;
 

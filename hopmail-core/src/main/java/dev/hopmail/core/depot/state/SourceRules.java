@@ -72,8 +72,21 @@ public final class SourceRules {
             }
             fates.add(fate);
         }
-        keep(agent, ingest, source.mark());
+        SourceMark mark = source.mark();
+        if (mark != null && !rules.follows(OldRule.NAMES_PASS_FOR_BOOTS) && beginsAlone(agent, ingest)) {
+            mark = SourceMark.of(mark.current().standingAlone());
+        }
+        keep(agent, ingest, mark);
         return new AgentAnswer.Ingested(fates, hindrance, source.gaps());
+    }
+
+    /** Whether the source is new, and none of its boots can have had a name of its own. */
+    private static boolean beginsAlone(Resident agent, AgentRequest.Ingest ingest) {
+        return !agent.sources.containsKey(ingest.source())
+                && (!ingest.declaration().epoch().isBoot()
+                        || under(agent, ingest.source()).stream()
+                                .map(name -> Objects.requireNonNull(agent.sources.get(name)))
+                                .allMatch(mark -> mark.current().standsAlone()));
     }
 
     private static Answer ingestInFormat7(Rules rules, Resident agent, AgentRequest.Ingest ingest, String caller) {

@@ -86,6 +86,8 @@ public enum OldRule {
     MARKS_WITHOUT_HOLES(5, 6),
     /** A source had no epochs, and restarts and standbys were guessed at, as {@link Format7Marks} has it. */
     SOURCES_GUESSED(5, 7),
+    /** Any source named {@code NAME/BOOT} was taken for that boot of {@code NAME}, however lately it had begun. */
+    NAMES_PASS_FOR_BOOTS(8, 8),
 
     /** A client's oldest closed lane was forgotten to make room for another. */
     CLOSED_LANES_EVICTED(1, 6),
