@@ -1,6 +1,5 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.client.Hold;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Lease;
 import java.util.ArrayDeque;
@@ -19,7 +18,7 @@ final class CommandLeases {
     final class Mandate implements BooleanSupplier {
         private volatile long givenIn = session;
         private volatile @Nullable String calledOff;
-        private volatile @Nullable Hold stoppedBy;
+        private volatile @Nullable String refusal;
         private final long leaseNanos;
 
         private Mandate(long leaseNanos) {
@@ -35,14 +34,14 @@ final class CommandLeases {
             calledOff = " had lost touch with its depot, or its line is too slow";
         }
 
-        void stop(Hold hold) {
-            stoppedBy = hold;
+        void stop(String why) {
+            refusal = why;
         }
 
-        /** The hold that came while the attempt was under way, or null. */
+        /** Why its command was refused while the attempt was under way, or null. */
         @Nullable
-        Hold stoppedBy() {
-            return stoppedBy;
+        String refusal() {
+            return refusal;
         }
 
         /** Why it was called off, to follow its host's name, or null. */
@@ -64,7 +63,7 @@ final class CommandLeases {
             } else if (env.eras().failovers().split()) {
                 calledOff = " has seen both sites fail over";
             }
-            return calledOff != null || stoppedBy != null;
+            return calledOff != null || refusal != null;
         }
     }
 

@@ -127,8 +127,7 @@ final class Interlock {
 
     /** Gives the verdict on the host's thread, perhaps at once. */
     void judge(CommandNote command, DepotFrame.Perform order, Consumer<Verdict> then) {
-        String refusal = command.shared() && order.refusal().isEmpty() ? order.refusalIfShared() : order.refusal();
-        Waiting entry = new Waiting(++serials, command, order.cut(), refusal, then);
+        Waiting entry = new Waiting(++serials, command, order.cut(), refusal(order, command.shared()), then);
         Clearance known = clearance();
         if (neverWentBack || (known != null && known.allows(command))) {
             send(entry);
@@ -141,6 +140,11 @@ final class Interlock {
             }
         });
         ask();
+    }
+
+    /** Why the depot wants the attempt refused, or empty. */
+    static String refusal(DepotFrame.Perform order, boolean shared) {
+        return shared && order.refusal().isEmpty() ? order.refusalIfShared() : order.refusal();
     }
 
     private @Nullable Clearance clearance() {

@@ -51,10 +51,6 @@ final class Performer {
             return reach != Reach.UNCERTAIN || result == Result.REFUSED || result == Result.LATE;
         }
 
-        static Ending stoppedBy(Hold hold) {
-            return stopped("stopped by " + hold.label());
-        }
-
         static Ending stopped(String why) {
             return new Ending(Result.FAILED, Reach.NOT_SENT, why, NEVER_AGAIN, Payload.EMPTY);
         }
@@ -143,7 +139,7 @@ final class Performer {
             Action.Act effect = running.order().effect();
             Hold hold = effect.read() ? null : interlock.holds.on(effect.device());
             if (hold != null) {
-                running.mandate().stop(hold);
+                running.mandate().stop("stopped by " + hold.label());
             }
         }
     }
@@ -158,6 +154,12 @@ final class Performer {
         Ended known = ended.get(attempt);
         Running running = underWay.get(attempt);
         if (running != null) {
+            Connector connector = connectors.get(effect.connector());
+            String refusal = Interlock.refusal(order, connector != null && connector.shared());
+            // First, since a connector may ask on another thread.
+            if (!refusal.isEmpty()) {
+                running.mandate().stop(refusal);
+            }
             if (order.incarnation() == running.order().incarnation()) {
                 running.mandate().renew();
             } else {
@@ -363,9 +365,9 @@ final class Performer {
         Running running = Objects.requireNonNull(underWay.remove(attempt));
         DepotFrame.Perform order = running.order();
         String calledOff = running.mandate().calledOff();
-        Hold hold = running.mandate().stoppedBy();
-        Ending ending = hold != null && reported.reach() == Reach.NOT_SENT ? Ending.stoppedBy(hold) : reported;
-        if (hold == null && ending.reach() == Reach.NOT_SENT && calledOff != null) {
+        String refusal = running.mandate().refusal();
+        Ending ending = refusal != null && reported.reach() == Reach.NOT_SENT ? Ending.stopped(refusal) : reported;
+        if (refusal == null && ending.reach() == Reach.NOT_SENT && calledOff != null) {
             putOff(attempt, order, calledOff);
             return;
         }

@@ -91,7 +91,7 @@ class HoldInForceTest extends HeldGrid {
         mend.run();
         grid.runSeconds(15);
         Connector.Command waiting = grid.attempts.getLast();
-        var _ = drop(frame -> frame instanceof DepotFrame.HoldsChanged);
+        var _ = drop(frame -> frame instanceof DepotFrame.HoldsChanged || frame instanceof DepotFrame.Perform);
 
         assertThat(hold(TIE).pendingHosts()).containsExactly("host-1");
         assertThat(waiting.late()).isFalse();

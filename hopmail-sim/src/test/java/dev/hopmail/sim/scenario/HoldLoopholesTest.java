@@ -439,7 +439,7 @@ class HoldLoopholesTest extends HeldGrid {
         assertStopped(grid.outcomes.iterator().next(), held.hold().id());
     }
 
-    @KnownIssue
+    @Test
     void aDepotThatMissedAHoldSendsNothingStaleThoughItCannotReachTheRoster() {
         grid.failure = new IllegalStateException("the gateway is down");
         order(turn -> turn.effect(close("host-1")));
@@ -452,6 +452,6 @@ class HoldLoopholesTest extends HeldGrid {
         grid.runSeconds(70);
 
         assertThat(grid.outcomes).hasSize(1);
-        ExpectedFailure.rightBehaviour(() -> assertThat(grid.operated).isEmpty());
+        assertThat(grid.operated).isEmpty();
     }
 }

@@ -153,7 +153,6 @@ public final class DepotLeader implements DepotEvents {
     private final LeavingHosts leavingHosts;
     private final WorkReports workReports;
     private final OpenAttempts openAttempts;
-    private final OffLimits offLimits;
     private final EffectDispatcher effects;
     private final HoldKeeper holds;
     private final BookCheck bookCheck;
@@ -218,9 +217,9 @@ public final class DepotLeader implements DepotEvents {
         openAttempts = new OpenAttempts(context, state, hosts);
         unknownOutcomes = new UnknownOutcomeWatch(context, state, router);
         bookCheck = new BookCheck(context, state.holds, this::wake);
-        offLimits = new OffLimits(context, state, unknownOutcomes::mayHaveMoved);
+        OffLimits offLimits = new OffLimits(context, state, unknownOutcomes::mayHaveMoved);
         effects = new EffectDispatcher(
-                context, departures::goBack, openAttempts, offLimits, bookCheck, uplinks, this::wake);
+                context, state, departures::goBack, openAttempts, offLimits, bookCheck, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         clientRequests = new ClientRequests(context, router, desk, departures, memory, copies, mapCheck, recalls);
         heldCommands = new HeldCommands(context.env(), state.outbound);
@@ -256,6 +255,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public void start() {
+        effects.start();
         // First, so that hosts list their copies meanwhile.
         uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
         // The one pass over all agents, since each needs a session. Few have work under way.
@@ -673,7 +673,7 @@ public final class DepotLeader implements DepotEvents {
         canaries.tick();
         holds.tick();
         unknownOutcomes.tick();
-        offLimits.reviewIfPolicyChanged(this::wake);
+        effects.tick();
         departures.tick();
         joiningHosts.tick();
         leavingHosts.tick();
@@ -792,7 +792,7 @@ public final class DepotLeader implements DepotEvents {
         Departures.observe(context, Observer.HopStep.BEFORE_LOAD, agent);
         reports.seated(agent);
         rescue.seated(agent);
-        EffectDispatcher.restart(agent);
+        effects.seated(agent);
         reviews.mark(agent);
     }
 
@@ -1051,6 +1051,11 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void attemptEnded(Resident agent, long number) {
         effects.attemptEnded(agent, number);
+        reviews.mark(agent);
+    }
+
+    @Override
+    public void withdrawn(Resident agent) {
         reviews.mark(agent);
     }
 

@@ -114,6 +114,9 @@ public interface DepotEvents {
     /** An attempt failed, and another may follow. */
     default void attemptEnded(Resident agent, long number) {}
 
+    /** An attempt that is under way is to be its effect's last. */
+    default void withdrawn(Resident agent) {}
+
     default void effectEnded(Resident agent, long number) {}
 
     /** A record about holds has been applied. Both lists may be empty. */

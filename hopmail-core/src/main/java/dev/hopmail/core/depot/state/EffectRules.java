@@ -192,6 +192,7 @@ final class EffectRules {
     private void withdraw(Resident agent, Effects.Pending effect, String by) {
         if (effect.released()) {
             agent.effects.replace(effect.with(true, effect.attempts().withdrawal(by)));
+            rules.events.withdrawn(agent);
         } else {
             withdrawn(agent, effect, by);
         }

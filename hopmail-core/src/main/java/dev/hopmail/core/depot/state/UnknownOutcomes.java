@@ -15,6 +15,7 @@ public final class UnknownOutcomes {
     private final NavigableMap<String, UnknownOutcome> byId = new TreeMap<>();
     private final Map<String, Map<String, UnknownOutcome>> byDevice = new HashMap<>();
     private long footprint;
+    private long additions;
 
     public static UnknownOutcome of(Resident agent, Effects.Pending effect) {
         Action.Act act = effect.act();
@@ -30,6 +31,11 @@ public final class UnknownOutcomes {
 
     public boolean isEmpty() {
         return byId.isEmpty();
+    }
+
+    /** Grows with each outcome or heir that is added. Not replicated. */
+    public long additions() {
+        return additions;
     }
 
     public @Nullable UnknownOutcome get(String id) {
@@ -59,6 +65,7 @@ public final class UnknownOutcomes {
             byId.put(outcome.id(), outcome);
             byDevice.computeIfAbsent(outcome.device(), _ -> new TreeMap<>()).put(outcome.id(), outcome);
             footprint += outcome.footprint();
+            additions++;
             events.outcomeUnknown(outcome);
         }
     }

@@ -3,7 +3,6 @@ package dev.hopmail.core.depot.leader.effect;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
-import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
@@ -12,6 +11,7 @@ import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides when each committed effect is tried, tried again or given up, until it has an outcome. */
 public final class EffectDispatcher implements Reviewer {
     private static final int FEW_DEVICES = 64;
+    private static final int TIDY_TICKS = 500;
     private static final long FIRST_WAIT_MICROS = 250_000;
     private static final long LONGEST_WAIT_MICROS = 30_000_000;
     private static final long LONGEST_ASKED_WAIT_MICROS = 3_600_000_000L;
@@ -63,10 +64,13 @@ public final class EffectDispatcher implements Reviewer {
     private final OpenAttempts openAttempts;
     private final OffLimits offLimits;
     private final BookCheck bookCheck;
+    private final DeviceLines lines;
     private final Uplinks uplinks;
+    private long ticks;
 
     public EffectDispatcher(
             GroupContext<DepotRecord> context,
+            DepotState state,
             WayBack wayBack,
             OpenAttempts openAttempts,
             OffLimits offLimits,
@@ -80,6 +84,25 @@ public final class EffectDispatcher implements Reviewer {
         this.context = context;
         this.wayBack = wayBack;
         this.wake = wake;
+        this.lines = new DeviceLines(context.env(), state, agent -> wakeIn(agent, Progress.of(agent), 0));
+    }
+
+    /** Before the first review. */
+    public void start() {
+        lines.inherit();
+    }
+
+    public void tick() {
+        offLimits.tick(wake);
+        if (++ticks % TIDY_TICKS == 0) {
+            lines.tidy();
+        }
+    }
+
+    /** It has come to a host, perhaps with attempts under way. A review must follow. */
+    public void seated(Resident agent) {
+        restart(agent);
+        lines.inherit(agent);
     }
 
     /** Whether a look at each of its devices takes too long to follow every event. */
@@ -103,7 +126,7 @@ public final class EffectDispatcher implements Reviewer {
     @Override
     public boolean polls(Resident agent) {
         Progress progress = Progress.find(agent);
-        return progress != null && progress.wakeNanos != null;
+        return progress != null && (progress.wakeNanos != null || progress.judgedAt != offLimits.changes());
     }
 
     @Override
@@ -114,7 +137,6 @@ public final class EffectDispatcher implements Reviewer {
         }
         Progress progress = Progress.of(agent);
         long steps = progress.steps;
-        progress.recordedSeen = agent.effects.recorded();
         expire(agent, progress);
         refuseStranded(agent, progress);
         refuseOffLimits(agent, progress);
@@ -127,8 +149,10 @@ public final class EffectDispatcher implements Reviewer {
         boolean lastCall = lull && heads.stream().anyMatch(effect -> cannotWait(agent, progress, effect));
         for (Effects.Pending effect : heads) {
             String stranded = Stranded.why(agent, effect);
+            boolean inLine = false;
             if (effect.unknown() || progress.busy(effect.number())) {
                 watch(agent, progress, effect);
+                passOnWithdrawal(agent, progress, effect);
             } else if (stranded != null) {
                 abandon(agent, effect, false, stranded);
             } else if (!effect.released() && mayBeLate(effect)) {
@@ -142,7 +166,12 @@ public final class EffectDispatcher implements Reviewer {
                     && !(effect.act().deadlineMicros() != 0 && (lastCall || deviceSetRetry(effect)))) {
                 wakeIn(agent, progress, POLL_NANOS);
             } else if (inSession(agent) && !stay.leaving) {
-                advance(agent, progress, effect);
+                inLine = advance(agent, progress, effect);
+            }
+            if (effect.released() && !effect.unknown()) {
+                lines.occupy(agent, effect);
+            } else if (!inLine && !progress.busy(effect.number())) {
+                lines.leave(agent, effect.number());
             }
         }
         if (away) {
@@ -231,6 +260,19 @@ public final class EffectDispatcher implements Reviewer {
         }
     }
 
+    /** Its attempt may still wait in a connector's queue. */
+    private void passOnWithdrawal(Resident agent, Progress progress, Effects.Pending effect) {
+        Phase phase = progress.phase(effect.number());
+        if ((phase instanceof Phase.UnderWay || phase instanceof Phase.Overdue)
+                && !effect.act().read()
+                && !effect.attempts().withdrawnBy().isEmpty()
+                && !progress.stopped.contains(effect.number())
+                && inSession(agent)
+                && linkAdmits(agent, progress, effect)) {
+            order(agent, effect, true, offLimits.refusalAtHost(agent, effect));
+        }
+    }
+
     /** Whether its host's connector has had the attempt under way for too long. */
     public static boolean overdue(Resident agent, Effects.Pending effect) {
         Progress progress = Progress.find(agent);
@@ -289,19 +331,22 @@ public final class EffectDispatcher implements Reviewer {
         }
     }
 
-    /** All that wait, so that a release fires nothing stale. For the same reason, an attempt under way is its command's last. */
+    /**
+     * Judges the new commands, and all of them after a change, so that none fires once its obstacle has gone. For the same
+     * reason, an attempt under way is its command's last.
+     */
     private void refuseOffLimits(Resident agent, Progress progress) {
-        if (!offLimits.any()) {
-            return;
-        }
-        for (Effects.Pending effect : agent.effects.newestWhile(queued ->
-                !queued.released() && !progress.busy(queued.number()) && offLimits.why(agent, queued) != null)) {
-            abandon(agent, effect, false, Objects.requireNonNull(offLimits.why(agent, effect)));
-        }
-        for (Effects.Pending effect : agent.effects.heads()) {
-            Hold hold = effect.released() && !effect.unknown() ? offLimits.holdOn(agent, effect) : null;
-            if (hold != null && effect.attempts().withdrawnBy().isEmpty()) {
-                context.propose(new DepotRecord.Withdraw(agent.name, agent.incarnation, effect.number(), hold.label()));
+        long changes = offLimits.changes();
+        long judged = progress.judgedAt == changes ? progress.recordedSeen : 0;
+        progress.judgedAt = changes;
+        progress.recordedSeen = agent.effects.recorded();
+        for (Effects.Pending effect : agent.effects.newestWhile(queued -> queued.number() > judged)) {
+            if (!(offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal)) {
+                continue;
+            } else if (!effect.released()) {
+                abandon(agent, effect, false, refusal.why());
+            } else if (effect.attempts().withdrawnBy().isEmpty()) {
+                context.propose(new DepotRecord.Withdraw(agent.name, agent.incarnation, effect.number(), refusal.by()));
             }
         }
     }
@@ -343,45 +388,64 @@ public final class EffectDispatcher implements Reviewer {
         return admits;
     }
 
-    private void advance(Resident agent, Progress progress, Effects.Pending effect) {
+    /** Says whether the effect keeps a place in its device's line. */
+    private boolean advance(Resident agent, Progress progress, Effects.Pending effect) {
         Invariant.check(
                 !effect.unknown() && !progress.busy(effect.number()),
                 "an effect has one attempt at a time, and none once unknown");
         if (Fencing.heldByAnother(agent, effect, boot(agent))) {
             wakeIn(agent, progress, POLL_NANOS);
-            return;
+            return false;
         } else if (effect.released()) {
-            if (linkAdmits(agent, progress, effect)) {
-                perform(agent, effect, true);
-            }
-            return;
-        }
-        String forbidden = offLimits.why(agent, effect);
-        if (forbidden != null) {
-            abandon(agent, effect, false, forbidden);
-            return;
+            recall(agent, progress, effect);
+            return true;
+        } else if (!obey(offLimits.verdict(agent, effect), agent, effect)) {
+            return false;
         } else if (effect.act().read() && agent.mailbox().full() && agent.awaitsHop()) {
             abandon(agent, effect, false, "its agent's mailbox is full, and is not emptied before its hop ends");
-            return;
+            return false;
         }
         boolean noRoom = effect.act().read()
                 && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full());
-        long wait = noRoom
-                        || offLimits.awaitsHolds(effect)
-                        || offLimits.awaitsHost(agent, effect)
-                        || offLimits.awaitsApproval(effect)
-                        || offLimits.awaitsRegister(effect)
-                        || heldByPause(agent, effect)
-                        || heldByDrain(agent, effect)
+        long wait = noRoom || heldByPause(agent, effect) || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
-        } else if (bookCheck.delays(agent, effect)) {
-            wakeIn(agent, progress, POLL_NANOS);
-        } else if (linkAdmits(agent, progress, effect)) {
+            return false;
+        } else if (!lines.admits(agent, effect)) {
+            wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
+            return true;
+        }
+        Verdict checked = bookCheck.verdict(agent, effect);
+        if (obey(checked, agent, effect) && linkAdmits(agent, progress, effect)) {
+            lines.occupy(agent, effect);
             progress.enter(effect.number(), new Phase.Releasing(effect.act().read()));
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
+        }
+        // One that may wait for the roster until its deadline must not hold up new commands.
+        return !(checked instanceof Verdict.Wait && effect.uncertain());
+    }
+
+    /** Says whether the effect may go on. */
+    private boolean obey(Verdict verdict, Resident agent, Effects.Pending effect) {
+        switch (verdict) {
+            case Verdict.Refuse refusal -> abandon(agent, effect, false, refusal.why());
+            case Verdict.Wait _ -> wakeIn(agent, Progress.of(agent), POLL_NANOS);
+            case Verdict.Go _ -> {}
+        }
+        return verdict instanceof Verdict.Go;
+    }
+
+    /** Asks a new session about an attempt. That renews its mandate, which therefore needs a fresh verdict. */
+    private void recall(Resident agent, Progress progress, Effects.Pending effect) {
+        String refusal = offLimits.refusalAtHost(agent, effect);
+        Verdict checked =
+                refusal.isEmpty() && asksHolder(agent, effect) ? bookCheck.verdict(agent, effect) : Verdict.GO;
+        if (checked instanceof Verdict.Wait) {
+            wakeIn(agent, progress, POLL_NANOS);
+        } else if (linkAdmits(agent, progress, effect)) {
+            perform(agent, effect, true, checked instanceof Verdict.Refuse late ? late.why() : refusal);
         }
     }
 
@@ -444,15 +508,15 @@ public final class EffectDispatcher implements Reviewer {
     public void released(Resident agent, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
         Holders.Holder holder = effect.attempts().holders().latest();
-        String forbidden = offLimits.why(agent, effect);
-        if (forbidden != null) {
-            unsent(agent, effect, HostFrame.Performed.Result.FAILED, forbidden);
+        lines.occupy(agent, effect);
+        if (offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal) {
+            unsent(agent, effect, HostFrame.Performed.Result.FAILED, refusal.why());
         } else if (deadline != 0 && micros(agent, effect) > deadline) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
         } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
             unsent(agent, effect, HostFrame.Performed.Result.PUT_OFF, agent.host + " was out of reach");
         } else {
-            perform(agent, effect, false);
+            perform(agent, effect, false, offLimits.refusalAtHost(agent, effect));
         }
     }
 
@@ -473,7 +537,7 @@ public final class EffectDispatcher implements Reviewer {
                         Payload.EMPTY));
     }
 
-    private void perform(Resident agent, Effects.Pending effect, boolean recall) {
+    private void perform(Resident agent, Effects.Pending effect, boolean recall, String refusal) {
         Invariant.check(effect.released(), "a host is told only of a committed attempt");
         Progress progress = Progress.of(agent);
         long deadline = effect.act().deadlineMicros();
@@ -482,6 +546,13 @@ public final class EffectDispatcher implements Reviewer {
         boolean read = effect.act().read();
         progress.enter(effect.number(), new Phase.UnderWay(read, read ? byDeadline : Math.min(byDeadline, byStart)));
         watch(agent, progress, effect);
+        order(agent, effect, recall, refusal);
+    }
+
+    private void order(Resident agent, Effects.Pending effect, boolean recall, String refusal) {
+        if (!refusal.isEmpty()) {
+            Progress.of(agent).stopped.add(effect.number());
+        }
         HostSessions.tell(
                 agent,
                 new DepotFrame.Perform(
@@ -497,7 +568,7 @@ public final class EffectDispatcher implements Reviewer {
                         context.appliedCut(),
                         recall && asksHolder(agent, effect),
                         effect.within(),
-                        offLimits.refusalAtGate(effect),
+                        refusal,
                         offLimits.refusalIfShared(agent, effect)));
     }
 
@@ -523,16 +594,18 @@ public final class EffectDispatcher implements Reviewer {
     public void attemptEnded(Resident agent, long number) {
         Progress progress = Progress.of(agent);
         var _ = backOff(progress, Objects.requireNonNull(agent.effects.get(number)));
-        afterAttempt(agent, progress);
+        afterAttempt(agent, progress, number);
     }
 
     public void ended(Resident agent, long number) {
         Progress progress = Progress.of(agent);
         progress.forget(number);
-        afterAttempt(agent, progress);
+        afterAttempt(agent, progress, number);
     }
 
-    private void afterAttempt(Resident agent, Progress progress) {
+    private void afterAttempt(Resident agent, Progress progress, long number) {
+        progress.stopped.remove(number);
+        lines.leave(agent, number);
         if (progress.awayNanos != null
                 && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
             progress.awayNanos = null;

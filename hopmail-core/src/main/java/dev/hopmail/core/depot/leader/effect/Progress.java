@@ -4,11 +4,15 @@ import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Invariant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one agent's effects. */
 final class Progress implements AgentSession.Part {
+    private static final long NEVER = -1;
+
     /** How many effects it had recorded when they were last reviewed. */
     long recordedSeen;
 
@@ -20,6 +24,12 @@ final class Progress implements AgentSession.Part {
 
     // The rest holds for one stay on a host and one session of that host.
     private final Map<Long, Phase> phases = new HashMap<>();
+
+    /** The attempts under way whose host has been told to refuse them. */
+    final Set<Long> stopped = new HashSet<>();
+
+    /** The count of {@link OffLimits#changes} under which all its commands were judged. */
+    long judgedAt = NEVER;
 
     /** How many of the phases are attempts at reads. */
     private int reads;
@@ -51,6 +61,8 @@ final class Progress implements AgentSession.Part {
 
     void restart() {
         phases.clear();
+        stopped.clear();
+        judgedAt = NEVER;
         reads = 0;
         wakeNanos = null;
         askedNanos = null;

@@ -1,0 +1,193 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.api.Outcome.Status.REFUSED;
+import static dev.hopmail.api.Outcome.Status.UNKNOWN;
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Turn;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No command waits anywhere with a verdict that has gone stale. */
+class OneVerdictTest extends HeldGrid {
+    private final CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+
+    private static Effect operate(String device, String how) {
+        return Effect.at("host-1", UNIT, device, how);
+    }
+
+    private void createAndTell(String agent, Consumer<Turn> turn) {
+        grid.await(grid.client.create(agent, "Crew", "host-1", null));
+        grid.await(grid.client.sender("ops/" + agent).send(agent, grid.script(turn)));
+    }
+
+    private Connector.Command waitInConnector() {
+        grid.nextAttempt = _ -> answer;
+        order(turn -> turn.effect(operate("tie", "open")));
+        return grid.attempts.getLast();
+    }
+
+    private void changeLeader() {
+        SimMachine leader =
+                grid.cluster.leadingServer(depotOf("host-1")).orElseThrow().machine();
+        leader.kill();
+        grid.cluster.restart(leader);
+        grid.runSeconds(8);
+    }
+
+    private void assertRefusedUnsent(Connector.Command waiting, String why) {
+        assertThat(waiting.late()).isTrue();
+        answer.completeExceptionally(AttemptException.notSent("called off"));
+        grid.runSeconds(3);
+        assertThat(grid.statuses()).containsExactly(REFUSED);
+        assertThat(grid.outcomes.iterator().next().detail()).contains(why);
+    }
+
+    @Test
+    void anotherAgentsCommandWaitsForTheAttemptAndMeetsItsUnknownOutcome() {
+        waitInConnector();
+        createAndTell("other", turn -> turn.effect(operate("tie", "close")));
+        grid.runSeconds(2);
+
+        answer.completeExceptionally(new TimeoutException());
+        grid.runSeconds(3);
+
+        assertThat(grid.attempts).hasSize(1);
+        assertThat(grid.statuses()).containsExactlyInAnyOrder(UNKNOWN, REFUSED);
+    }
+
+    @Test
+    void itWaitsInAnySpellingAndUnderANewLeader() {
+        waitInConnector();
+        createAndTell("another", turn -> turn.effect(operate("TIE", "close")));
+        changeLeader();
+        assertThat(grid.attempts).hasSize(1);
+
+        answer.complete(new Connector.Result(true, ""));
+        grid.runSeconds(3);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
+    }
+
+    @Test
+    void anotherDeviceDoesNotWait() {
+        waitInConnector();
+
+        createAndTell("other", turn -> turn.effect(operate("tap", "raise")));
+        grid.runSeconds(1);
+
+        assertThat(grid.operated).containsExactly("raise@host-1");
+    }
+
+    @Test
+    void agentsTakeTurnsAtABusyDeviceWithNoPause() {
+        waitInConnector();
+        List<String> agents = List.of("a", "b", "c");
+        for (String agent : agents) {
+            createAndTell(agent, turn -> IntStream.range(0, 10).forEach(_ -> turn.effect(operate("tie", agent))));
+            grid.runSeconds(0.2);
+        }
+
+        answer.complete(new Connector.Result(true, ""));
+        grid.world.runUntil(() -> grid.operated.size() == 30, 2 * World.SECOND);
+
+        assertThat(grid.operated)
+                .isEqualTo(IntStream.range(0, 30)
+                        .mapToObj(turn -> agents.get(turn % 3) + "@host-1")
+                        .toList());
+    }
+
+    @Test
+    void aWithdrawalReachesAConnectorsQueue() {
+        Connector.Command waiting = waitInConnector();
+
+        grid.await(grid.client.withdraw(CREW, waiting.id()));
+        grid.runSeconds(0.1);
+
+        assertRefusedUnsent(waiting, "withdrawn by");
+    }
+
+    @Test
+    void soDoesAHoldThatItsHostNeverHeardOf() {
+        Connector.Command waiting = waitInConnector();
+        Runnable mend = drop(frame -> frame instanceof DepotFrame);
+        release(hold(TIE));
+
+        mend.run();
+        changeLeader();
+
+        assertRefusedUnsent(waiting, "hold ");
+    }
+
+    @Test
+    void aQueuedCommandIsRefusedAsSoonAsItsDepotHearsOfAHoldThatItOutwaited() {
+        grid.nextAttempt = _ -> answer;
+        order(turn -> {
+            turn.effect(close("host-1").withoutDeadline());
+            turn.effect(close("host-1").withoutDeadline());
+        });
+        Runnable mend = drop(frame -> frame instanceof HoldFrame);
+        HoldRequest.Place place = new HoldRequest.Place("permit", TIE, "Ana", "work");
+        grid.await(grid.client.call(ClusterMap.ROSTER, place));
+        grid.await(grid.client.call(ClusterMap.ROSTER, new HoldRequest.Release(place.id())));
+        order(turn -> turn.effect(close("host-1").withoutDeadline()));
+
+        mend.run();
+        grid.runSeconds(3);
+
+        assertThat(grid.statuses()).containsExactly(REFUSED, REFUSED);
+    }
+
+    @Test
+    void withoutTheRosterAnOldCommandIsRefusedAndANewOneGoes() {
+        grid.failure = AttemptException.notSent("no connection");
+        var _ = drop(frame -> frame instanceof HoldFrame);
+        order(turn -> turn.effect(operate("tie", "open")));
+        grid.runSeconds(1);
+        grid.failure = null;
+        grid.runSeconds(10);
+        assertThat(grid.outcomes)
+                .extracting(Outcome::detail)
+                .singleElement()
+                .asString()
+                .contains("could not be checked");
+
+        order(turn -> turn.effect(operate("tie", "close")));
+
+        assertThat(grid.statuses()).containsExactly(REFUSED, CONFIRMED);
+        assertThat(grid.operated).containsExactly("close@host-1");
+    }
+
+    @Test
+    void oneThatMayHaveActedWaitsForTheRoster() {
+        grid.failure = new IllegalStateException("the gateway is down");
+        Runnable mend = drop(frame -> frame instanceof HoldFrame);
+        order(turn -> turn.effect(close("host-1")));
+        grid.runSeconds(1);
+        grid.failure = null;
+        grid.runSeconds(20);
+        assertThat(grid.outcomes).isEmpty();
+
+        mend.run();
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+}
