@@ -4,7 +4,6 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.node.Env;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,12 +19,10 @@ final class ClientCarrier implements SourceWriters.Carrier {
 
     private static final long TELLING_NANOS = 3_000_000_000L;
 
-    private final Env env;
     private final Calls calls;
     private final Set<List<String>> told = new HashSet<>();
 
-    ClientCarrier(Env env, Calls calls) {
-        this.env = env;
+    ClientCarrier(Calls calls) {
         this.calls = calls;
     }
 

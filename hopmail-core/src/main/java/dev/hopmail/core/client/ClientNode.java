@@ -459,7 +459,7 @@ public final class ClientNode implements Node, Client {
     }
 
     private SourceWriters newSources() {
-        return new SourceWriters(env, new ClientCarrier(env, calls), pool, this::handOver);
+        return new SourceWriters(env, new ClientCarrier(calls), pool, this::handOver);
     }
 
     @Override

@@ -41,6 +41,13 @@ final class SourceWriter {
                 .thenComparingLong(place -> place.epoch.number())
                 .thenComparingLong(Place::position);
 
+        /** Those of the places that come before this one, and are numbered in the same way. */
+        NavigableSet<Place> predecessorsIn(NavigableSet<Place> places) {
+            return epoch.isBoot()
+                    ? places.subSet(new Place(0, epoch, SourceMark.NONE), true, this, false)
+                    : passedIn(places);
+        }
+
         /** Those of the places that can no longer be saved once this one is. Another boot's still can. */
         NavigableSet<Place> passedIn(NavigableSet<Place> places) {
             return places.subSet(
@@ -95,14 +102,14 @@ final class SourceWriter {
 
     private Place placeOf(SourceEntry entry) {
         Epoch epoch = entry.epoch();
-        // A record that was refused for naming no boot comes again under one, and must not wait for itself.
-        int rank = epoch.isBoot() ? bootRanks.computeIfAbsent(epoch.boot(), _ -> bootRanks.size()) : Integer.MAX_VALUE;
+
+        int rank = epoch.isBoot() ? bootRanks.computeIfAbsent(epoch.boot(), _ -> bootRanks.size()) : -1;
         return new Place(rank, epoch, entry.position());
     }
 
     private void addNew(SourceEntry entry) {
         Place place = placeOf(entry);
-        Place earlier = owed.lower(place);
+        Place earlier = owed.isEmpty() ? null : place.predecessorsIn(owed).lower(place);
         if (earlier == null) {
             owed.remove(place);
         } else if (queue.isEmpty() && earlier.epoch().equals(entry.epoch())) {
@@ -112,7 +119,9 @@ final class SourceWriter {
         } else {
             leaveUnsettled(
                     entry,
-                    new HopmailException(Problem.OUT_OF_ORDER, owed.first().text() + " must be sent again first"));
+                    new HopmailException(
+                            Problem.OUT_OF_ORDER,
+                            place.predecessorsIn(owed).first().text() + " must be sent again first"));
             return;
         }
         entries.put(entry.id(), entry);
