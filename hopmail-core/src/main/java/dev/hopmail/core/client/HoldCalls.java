@@ -205,7 +205,7 @@ final class HoldCalls {
     private Set<Integer> outrun() {
         Set<Integer> outrun = new TreeSet<>();
         recallsNanos.values().stream()
-                .max(Comparator.comparing(nanos -> nanos - beganNanos))
+                .max(Comparator.comparingLong(nanos -> nanos - beganNanos))
                 .filter(_ -> askedNanos.size() > 1)
                 .ifPresent(latest -> askedNanos.forEach((depot, nanos) -> {
                     if (nanos - latest < 0 && !refusals.containsKey(depot)) {
