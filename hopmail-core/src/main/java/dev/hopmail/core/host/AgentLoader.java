@@ -103,6 +103,8 @@ final class AgentLoader {
             }
             return;
         }
+        // Even of a copy that is put off, since the depot measures the line by it.
+        depot.accept(new HostFrame.TookPiece(attachment));
         Incoming copy = incoming.get(attachment);
         if (copy == null) {
             copy = new Incoming();
@@ -115,7 +117,6 @@ final class AgentLoader {
         }
         joined.writeRaw(piece.array(), piece.from(), piece.length());
         if (joined.size() < load.wholeBytes()) {
-            depot.accept(new HostFrame.TookPiece(attachment));
             return;
         }
         copy.joined = null;

@@ -38,6 +38,7 @@ final class DepotLinks {
     private static final long DISTANT_MICROS = 700_000;
     private static final long REDIAL_NANOS = 50_000_000;
     private static final long MAX_REDIAL_NANOS = 800_000_000;
+    private static final long METERED_REDIAL_NANOS = 60_000_000_000L;
     private static final Logger LOG = LoggerFactory.getLogger(DepotLinks.class);
 
     private static final class Line {
@@ -49,6 +50,9 @@ final class DepotLinks {
 
         int silentBeats;
         int failures;
+
+        /** Whether it is not dialled for a long while, since the host is metered and its leader answers. */
+        boolean putOff;
 
         /** How many more beats its member expects to be spared. */
         int restBeats;
@@ -392,6 +396,7 @@ final class DepotLinks {
 
     private void dial(Line line) {
         if (line.link == null && district != null && lines.contains(line)) {
+            line.putOff = false;
             line.silentBeats = 0;
             line.restBeats = 0;
             line.link = env.connect(line.server.name(), line.server.address(), line.depot);
@@ -440,10 +445,17 @@ final class DepotLinks {
 
     private void redial(Line line) {
         hangUp(line);
-        long most = Math.min(REDIAL_NANOS << Math.min(line.failures++, 8), MAX_REDIAL_NANOS);
+        Line leader = answeringLeader();
+        line.putOff = metered && leader != null && leader.depot == line.depot;
+        long most = Math.min(
+                REDIAL_NANOS << Math.min(line.failures, 12), line.putOff ? METERED_REDIAL_NANOS : MAX_REDIAL_NANOS);
+        int failures = ++line.failures;
         env.schedule(env.random().nextLong(most / 4, most), () -> {
             dropUnwanted();
-            dial(line);
+            // Otherwise it was dialled meanwhile, and a later timer stands for that.
+            if (line.failures == failures) {
+                dial(line);
+            }
         });
     }
 
@@ -492,6 +504,10 @@ final class DepotLinks {
         boolean wantsTime = clock.wantsTime(metered);
         Line leader = answeringLeader();
         for (Line line : lines) {
+            if (line.putOff && leader == null) {
+                dial(line);
+                continue;
+            }
             boolean rests = leader != null && line != leader && line.depot == leader.depot;
             boolean quiet = (rests || (line == leader && idle)) && mayKeepQuiet() && line.link != null;
             boolean spared = (rests || quiet)

@@ -13,6 +13,7 @@ import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class FleetView {
     private static final long KEEP_NANOS = 10_000_000_000L;
+    /** So that a short list need not wait for a long one. */
+    private static final int MOST_CALLS = 4;
+
     private static final long RETRY_NANOS = 1_000_000_000;
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Logger LOG = LoggerFactory.getLogger(FleetView.class);
@@ -43,7 +47,8 @@ final class FleetView {
     private final Map<HostFilter, Listing> listings = new ConcurrentHashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private @Nullable SupervisorCaller caller;
-    private boolean fetching;
+    private final Set<HostFilter> fetching = new HashSet<>();
+    private int calls;
 
     FleetView(Env env, List<String> seeds) {
         this.env = env;
@@ -73,7 +78,7 @@ final class FleetView {
 
     /** Fetches those that are ageing again, unless a fetch is under way. */
     void renew(Collection<HostFilter> filters) {
-        if (!fetching) {
+        if (calls == 0) {
             fetch(filters, () -> {});
         }
     }
@@ -83,21 +88,27 @@ final class FleetView {
                 waiters.stream().filter(waiter -> waiter.missing().isEmpty()).toList();
         waiters.removeIf(waiter -> waiter.missing().isEmpty());
         served.forEach(waiter -> waiter.resume().run());
-        if (fetching || waiters.isEmpty()) {
+        if (calls >= MOST_CALLS) {
             return;
         }
-        fetching = true;
         List<HostFilter> filters = waiters.stream()
                 .flatMap(waiter -> waiter.missing().stream())
+                .filter(filter -> !fetching.contains(filter))
                 .distinct()
                 .limit(Limits.HOST_FILTERS)
                 .toList();
+        if (filters.isEmpty()) {
+            return;
+        }
+        calls++;
+        fetching.addAll(filters);
         insist(new SupervisorRequest.FindHosts(filters), "list hosts for its agents", () -> true, answer -> {
             List<RosterAnswer.Found> lists = ((RosterAnswer.Hosts) answer).lists();
             for (int i = 0; i < lists.size(); i++) {
                 learn(filters.get(i), new Listing(lists.get(i), env.nanos()));
             }
-            fetching = false;
+            calls--;
+            filters.forEach(fetching::remove);
             proceed();
         });
     }
@@ -117,7 +128,7 @@ final class FleetView {
             caller = new SupervisorCaller(env, seeds);
             caller.start();
         }
-        var _ = caller.call(request, CALL_TIMEOUT)
+        var _ = caller.call(request, CALL_TIMEOUT, wanted)
                 .whenComplete((answer, error) -> env.execute(() -> {
                     if (error == null) {
                         then.accept(answer);
@@ -131,6 +142,12 @@ final class FleetView {
     void receive(Link link, Frame frame) {
         if (caller != null) {
             caller.receive(link, frame);
+        }
+    }
+
+    void arriving(Link link) {
+        if (caller != null) {
+            caller.arriving(link);
         }
     }
 

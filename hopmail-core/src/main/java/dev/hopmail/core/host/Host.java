@@ -523,6 +523,7 @@ public final class Host implements Node {
     @Override
     public void arriving(Link link) {
         depotLinks.alive(link);
+        fleet.arriving(link);
     }
 
     @Override

@@ -45,6 +45,7 @@ final class Slots {
 
     private int size;
     private int spilledPages;
+    private long lastEnded = -1;
 
     Slots(Spiller spiller) {
         this.spiller = spiller;
@@ -66,6 +67,7 @@ final class Slots {
         copy.dropped = dropped;
         copy.size = size;
         copy.spilledPages = spilledPages;
+        copy.lastEnded = lastEnded;
         return copy;
     }
 
@@ -120,6 +122,14 @@ final class Slots {
         Page page = page(index);
         load(page);
         page.bytes[offset(index) + STAGE] = (byte) stage.ordinal();
+        if (stage != Stage.WAITING) {
+            lastEnded = Math.max(lastEnded, Bytes.longAt(page.bytes, offset(index)));
+        }
+    }
+
+    /** Every slot with a later entry waits. Members may differ in it, so it only shortens searches. */
+    long lastEnded() {
+        return lastEnded;
     }
 
     /** What was spilled is spilled again, page by page. */

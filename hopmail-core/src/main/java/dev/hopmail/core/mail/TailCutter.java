@@ -15,13 +15,21 @@ public final class TailCutter {
     private final MailHeader agent;
     private final int depot;
     private final int headBytes;
+    private final boolean searchesStrays;
     private final BiConsumer<Segment.Id, Backlog> keeper;
 
     /**
      * @param headBytes the footprint of the letters that travel. A little more does too, if it is not worth a segment
+     * @param searchesStrays as entries of format 8 do, though it reads the whole mailbox
      * @param keeper takes over each segment's letters
      */
-    public TailCutter(MailHeader agent, int depot, int headBytes, BiConsumer<Segment.Id, Backlog> keeper) {
+    public TailCutter(
+            MailHeader agent,
+            int depot,
+            int headBytes,
+            boolean searchesStrays,
+            BiConsumer<Segment.Id, Backlog> keeper) {
+        this.searchesStrays = searchesStrays;
         this.agent = agent;
         this.depot = depot;
         this.headBytes = headBytes;
@@ -73,7 +81,7 @@ public final class TailCutter {
                     StoredEntry.markOf(sender), entry -> entry.hasPeer(sender) && entry.seq() == one.seq());
             size = Math.max(size, index + 1);
         }
-        return Math.max(size, throughLastStray(entries));
+        return searchesStrays ? Math.max(size, throughLastStray(entries)) : size;
     }
 
     /**
@@ -115,7 +123,9 @@ public final class TailCutter {
             agent.changeLane(
                     sender,
                     lane -> lane.omit(
-                            newestInHead.getOrDefault("@" + sender, 0L),
+                            Math.max(
+                                    newestInHead.getOrDefault("@" + sender, 0L),
+                                    searchesStrays ? 0 : lane.firstOwnEntry() - 1),
                             oldestInRear.getOrDefault("@" + sender, Long.MAX_VALUE),
                             agent.mostOutOfOrder(sender)));
         }

@@ -27,8 +27,11 @@ public final class Pieces {
     }
 
     public Slice slice(int index) {
-        int from = index * pieceBytes;
-        return new Slice(encoded.array(), from, Math.min(pieceBytes, encoded.length() - from));
+        return slice(index * pieceBytes, pieceBytes);
+    }
+
+    public Slice slice(int from, int mostBytes) {
+        return new Slice(encoded.array(), from, Math.min(mostBytes, encoded.length() - from));
     }
 
     public int bytes() {

@@ -87,7 +87,8 @@ class AgentLoaderTest {
         loader.evict(3);
         loader.proceed();
         assertThat(loader.usedBytes()).isZero();
-        assertThat(sent).isEmpty();
+        assertThat(sent).isNotEmpty().allMatch(HostFrame.TookPiece.class::isInstance);
+        sent.clear();
         assertThat(apart).isEmpty();
         assertThat(loaded).isEmpty();
 

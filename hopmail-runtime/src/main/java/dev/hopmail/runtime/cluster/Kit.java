@@ -30,6 +30,7 @@ public record Kit(
         List<String> removedHosts,
         long mapVersion,
         List<String> revokedServers) {
+    private static final String STATION = "iec104";
     private static final List<String> FILES =
             List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
 
@@ -40,7 +41,7 @@ public record Kit(
         return pack(folders, file);
     }
 
-    /** Packs those identities' folders. Of the hosts it lists only theirs, so that a kit does not grow with the fleet. */
+    /** Packs those identities' folders. Of the hosts and the stations it lists only theirs, so that a kit does not grow with the fleet. */
     public static Kit pack(Map<String, Path> folders, ClusterFile file) throws IOException {
         Map<String, Map<String, byte[]>> credentials = new LinkedHashMap<>();
         for (Map.Entry<String, Path> folder : folders.entrySet()) {
@@ -51,9 +52,11 @@ public record Kit(
             credentials.put(folder.getKey(), files);
         }
         ClusterMap map = file.map();
+        Map<String, String> connectors = withoutOthersStations(file.connectors(), credentials.keySet());
         // A server may have to found the roster, from the whole map.
         if (map.servers().stream().anyMatch(server -> credentials.containsKey(server.name()))) {
-            return new Kit(file.toToml(), credentials, map.removedHosts(), map.version(), map.revokedServers());
+            ClusterFile whole = new ClusterFile(map, connectors, file.lastingSeeds());
+            return new Kit(whole.toToml(), credentials, map.removedHosts(), map.version(), map.revokedServers());
         }
         List<ClusterMap.Host> hosts = map.hosts().stream()
                 .filter(host -> credentials.containsKey(host.name()))
@@ -62,11 +65,25 @@ public record Kit(
                 .inEra(map.era(), map.restores())
                 .asDrill(map.drill());
         return new Kit(
-                new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors(), file.lastingSeeds()).toToml(),
+                new ClusterFile(share, hosts.isEmpty() ? Map.of() : connectors, file.lastingSeeds()).toToml(),
                 credentials,
                 map.removedHosts(),
                 map.version(),
                 map.revokedServers());
+    }
+
+    /** An IEC 104 station names the one host that connects to it, and other hosts ignore it. */
+    private static Map<String, String> withoutOthersStations(Map<String, String> settings, Set<String> hosts) {
+        Map<String, String> kept = new LinkedHashMap<>(settings);
+        kept.keySet().removeIf(setting -> {
+            String connector = connectorOf(setting);
+            String host = settings.get(connector + ".host");
+            return host != null
+                    && !hosts.contains(host.strip())
+                    && settings.getOrDefault(connector + ".url", "")
+                            .regionMatches(true, 0, STATION, 0, STATION.length());
+        });
+        return kept;
     }
 
     /** Writes the kit into a folder, keeping its connector settings, and its hosts that have not been removed. */

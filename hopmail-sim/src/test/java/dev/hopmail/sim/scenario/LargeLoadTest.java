@@ -16,6 +16,10 @@ class LargeLoadTest {
         rig.await(rig.sender.ask("a", "grow"));
         assertThat(rig.depotOf("host-2")).isEqualTo(rig.depotOf("host-1"));
 
+        // Each line must have proved wide.
+        nanosToAnswerOn("host-2");
+        nanosToAnswerOn("host-1");
+
         long prompted = nanosToAnswerOn("host-2");
         rig.drop(frame -> frame instanceof HostFrame.TookPiece);
         assertThat(prompted).isLessThan(nanosToAnswerOn("host-1") * 2 / 3);

@@ -7,6 +7,7 @@ import dev.hopmail.core.parcel.SegmentFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,6 +58,34 @@ class SlowTailsTest {
 
         assertThat(rig.handled("a")).isEqualTo(4);
         assertThat(sent.get()).as("the first travelled in the parcel").isEqualTo(3);
+    }
+
+    @Test
+    void aLargeLetterAmongSmallOnesIsPaidForBeforeItIsSent() {
+        unblock = rig.block("a");
+        String large = "x".repeat(1_000_000);
+        rig.on(large, (turn, _) -> Rig.forgetLastLine(turn));
+        for (int i = 0; i < 1_000; i++) {
+            rig.send("a", i == 500 ? large : "small");
+        }
+        AtomicLong paid = new AtomicLong();
+        AtomicLong unpaid = new AtomicLong();
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof SegmentFrame.Ask ask) {
+                paid.set(ask.paidBytes());
+            } else if (frame instanceof SegmentFrame.Piece piece) {
+                unpaid.addAndGet(Math.max(0, piece.cost() - paid.get()));
+            }
+            return true;
+        });
+        rig.move("a", "host-3");
+        unblock.run();
+
+        rig.runSeconds(20);
+
+        assertThat(rig.handled("a")).isEqualTo(1_000);
+        assertThat(paid.get()).isPositive();
+        assertThat(unpaid.get()).isZero();
     }
 
     /** Its hops are asked for by arrivals, or by notices, which pass a tail. */

@@ -144,6 +144,9 @@ public final class ClientRules {
             return full(agent);
         }
         long entry = agent.mailbox().nextNumber();
+        if (!rules.follows(OldRule.STRAYS_SEARCHED)) {
+            lane.ownsFrom(entry);
+        }
         lane.append(entry, digest, !rules.follows(OldRule.DIGESTS_OF_SPELLING));
         rules.save(
                 agent, new Entry.Letter("@" + post.sender(), entry, rules.micros, post.payload(), post.traceparent()));

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.Segment;
@@ -20,7 +21,12 @@ final class TailRules {
     /** For an agent that is about to be frozen. One that may not run is in no hurry, and an operator may want to see its mail. */
     static void leave(Rules rules, Resident agent, int headBytes) {
         if (headBytes > 0 && agent.health.mayRun() && agent.mailbox().waiting() > 0) {
-            new TailCutter(agent, rules.depot(), headBytes, rules.state.segments::hold)
+            new TailCutter(
+                            agent,
+                            rules.depot(),
+                            headBytes,
+                            rules.follows(OldRule.STRAYS_SEARCHED),
+                            rules.state.segments::hold)
                     .cut(agent.incarnation, named(agent));
         }
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -25,11 +26,16 @@ import java.util.function.Predicate;
  *
  * <p>A server that leaves a handshake waiting may be frozen, or a crowd may be dialling it. So the caller keeps its place
  * there and dials the next one too. The first to answer is kept.
+ *
+ * <p>A long request or answer may need minutes of a thin line. No call is given up while such a frame is crossing.
  */
 public final class SupervisorCaller implements Node {
     private static final long RETRY_NANOS = 250_000_000;
     private static final long FIRST_PATIENCE_NANOS = 2_000_000_000L;
     private static final long MOST_PATIENCE_NANOS = 60_000_000_000L;
+    /** A thin line's queue and one lost packet can stop a frame for many seconds. */
+    private static final long STALL_NANOS = 15_000_000_000L;
+
     private static final int MOST_LINES = 3;
 
     private static final class Line {
@@ -55,10 +61,19 @@ public final class SupervisorCaller implements Node {
     private long heardNanos;
     // Doubles with each round of silent supervisors, so that callers do not add to an overload.
     private long patienceNanos = FIRST_PATIENCE_NANOS;
+    private boolean crossing;
+    /** When a part of a long frame last got through. */
+    private long crossedNanos;
+
     private long lastId;
     private int seed;
 
-    private record Call(Request request, long deadlineNanos, CompletableFuture<Answer> result) {}
+    private record Call(
+            Request request,
+            long startNanos,
+            long timeoutNanos,
+            BooleanSupplier wanted,
+            CompletableFuture<Answer> result) {}
 
     /** The list of seeds may grow while this runs. */
     public SupervisorCaller(Env env, List<String> seeds) {
@@ -70,6 +85,7 @@ public final class SupervisorCaller implements Node {
         this.lingerNanos = lingerNanos;
         this.env = env;
         this.seeds = seeds;
+        crossedNanos = env.nanos();
     }
 
     @Override
@@ -79,12 +95,22 @@ public final class SupervisorCaller implements Node {
 
     /** Safe for any thread. A refusal or the timeout fails the future with a {@link HopmailException}. */
     public CompletableFuture<Answer> call(Request request, Duration timeout) {
+        return call(request, timeout, () -> true);
+    }
+
+    /** One that is no longer {@code wanted} ends at its timeout, whatever is crossing. That is asked on this node's thread. */
+    public CompletableFuture<Answer> call(Request request, Duration timeout, BooleanSupplier wanted) {
         CompletableFuture<Answer> result = new CompletableFuture<>();
         env.execute(() -> {
             if (calls.isEmpty()) {
+                // A caller that tries again keeps its patience, or a slow line would never get the time that it needs.
+                if (env.nanos() - heardNanos > MOST_PATIENCE_NANOS) {
+                    resetPatience();
+                }
                 heardNanos = env.nanos();
+                crossing = false;
             }
-            add(new Call(request, env.nanos() + timeout.toNanos(), result));
+            add(new Call(request, env.nanos(), timeout.toNanos(), wanted, result));
             if (!watching) {
                 watch();
             }
@@ -97,10 +123,16 @@ public final class SupervisorCaller implements Node {
         lines.forEach(line -> line.link.send(new CallFrame.Call(lastId, call.request(), null)));
     }
 
+    private void resetPatience() {
+        patienceNanos = FIRST_PATIENCE_NANOS;
+        silences = 0;
+    }
+
     private void watch() {
+        crossing &= !lines.isEmpty() && env.nanos() - heardNanos < STALL_NANOS;
         for (Long id : List.copyOf(calls.keySet())) {
             Call call = Objects.requireNonNull(calls.get(id));
-            if (env.nanos() - call.deadlineNanos() > 0) {
+            if (isLate(call)) {
                 calls.remove(id);
                 call.result()
                         .completeExceptionally(new HopmailException(
@@ -109,15 +141,20 @@ public final class SupervisorCaller implements Node {
         }
         if (calls.isEmpty()) {
             closeIf(line -> line.link.opening() || env.nanos() - heardNanos >= lingerNanos);
-            patienceNanos = FIRST_PATIENCE_NANOS;
-            silences = 0;
-        } else {
+        } else if (!crossing) {
             seekAnswer();
         }
         watching = !calls.isEmpty() || !lines.isEmpty();
         if (watching) {
             env.schedule(RETRY_NANOS + env.random().nextLong(RETRY_NANOS), this::watch);
         }
+    }
+
+    private boolean isLate(Call call) {
+        long now = env.nanos();
+        boolean progresses = crossing || now - crossedNanos < call.timeoutNanos();
+        return now - call.startNanos() > call.timeoutNanos()
+                && !(progresses && call.wanted().getAsBoolean());
     }
 
     private void seekAnswer() {
@@ -166,10 +203,12 @@ public final class SupervisorCaller implements Node {
     @Override
     public void receive(Link from, Frame frame) {
         if (frame instanceof CallFrame.Return answer && has(from)) {
-            closeIf(line -> !line.link.equals(from));
-            dialDue = false;
-            heardNanos = env.nanos();
+            keepOnly(from);
+            crossing = false;
             Call call = calls.remove(answer.id());
+            if (calls.isEmpty()) {
+                resetPatience();
+            }
             if (call == null) {
                 return;
             }
@@ -177,18 +216,27 @@ public final class SupervisorCaller implements Node {
                 call.result().completeExceptionally(new HopmailException(refused.problem(), refused.detail()));
             } else if (answer.answer() instanceof RosterAnswer.Count(long count)
                     && call.request() instanceof SupervisorRequest.Report report) {
-                add(new Call(report.following(count), call.deadlineNanos(), call.result()));
+                add(new Call(
+                        report.following(count), call.startNanos(), call.timeoutNanos(), call.wanted(), call.result()));
             } else {
                 call.result().complete(answer.answer());
             }
         }
     }
 
-    /** To dial again would send the whole answer again, behind the rest of this one. */
+    private void keepOnly(Link heard) {
+        closeIf(line -> !line.link.equals(heard));
+        dialDue = false;
+        heardNanos = env.nanos();
+    }
+
+    /** To dial again would send the whole frame again, behind the rest of this one. */
     @Override
     public void arriving(Link from) {
         if (has(from)) {
-            heardNanos = env.nanos();
+            keepOnly(from);
+            crossing = true;
+            crossedNanos = env.nanos();
         }
     }
 

@@ -142,6 +142,7 @@ class TailRulesTest {
     private void post(Random random) {
         String sender = LANES.get(random.nextInt(5) / 4);
         long entry = agent().mailbox().nextNumber();
+        agent().changeLane(sender, lane -> lane.ownsFrom(entry));
         agent().changeLane(sender, lane -> lane.append(entry, entry, true));
         numbers.put(entry, agent().outside.get(sender).last());
         addLetter("@" + sender, entry, random);

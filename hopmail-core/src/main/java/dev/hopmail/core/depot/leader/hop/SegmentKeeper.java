@@ -4,6 +4,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Segments;
 import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.SegmentFrame;
 import java.util.ArrayList;
@@ -34,8 +35,19 @@ public final class SegmentKeeper {
     /** Empty if the request is so old that its segment has been freed. */
     Optional<SegmentFrame.Piece> cut(SegmentFrame.Ask ask) {
         return Optional.ofNullable(segments.letters(ask.segment()))
-                .map(letters -> new SegmentFrame.Piece(
-                        ask.segment(), ask.from(), letters.entries(ask.from(), ask.footprint())));
+                .map(letters -> paidPart(ask, letters.entries(ask.from(), ask.footprint())));
+    }
+
+    private static SegmentFrame.Piece paidPart(SegmentFrame.Ask ask, List<Entry> letters) {
+        long cost = 0;
+        for (int count = 0; ask.paidBytes() > 0 && count < letters.size(); count++) {
+            cost += Credits.cost(letters.get(count).bytes());
+            if (cost > ask.paidBytes()) {
+                return new SegmentFrame.Piece(
+                        ask.segment(), ask.from(), List.copyOf(letters.subList(0, count)), count == 0 ? cost : 0);
+            }
+        }
+        return new SegmentFrame.Piece(ask.segment(), ask.from(), letters);
     }
 
     /** It commits even if it has none of them, since a deposed leader may only have yet to hear of one. */

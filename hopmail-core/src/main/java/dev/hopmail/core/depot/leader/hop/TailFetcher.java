@@ -12,6 +12,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.mail.Tail;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.PieceQueue;
 import dev.hopmail.core.parcel.SegmentFrame;
@@ -60,6 +61,9 @@ public final class TailFetcher implements Reviewer {
 
         /** The credit that its unanswered request has taken. */
         long cost;
+
+        /** The cost of its next letter, if its holder has refused to send that for less. */
+        long priceBytes;
 
         /** Since when it has wanted its next piece. */
         @Nullable
@@ -203,7 +207,9 @@ public final class TailFetcher implements Reviewer {
         Segment segment = fetch.tail().first();
         Invariant.check(segment.depot() == fetch.holder, "a piece is asked of the depot that has it");
         long letterCost = Credits.cost((int) (segment.bytes() / segment.letters()));
-        charge(fetch, letterCost * Math.clamp(bytes / letterCost, 1, segment.letters()));
+        // A guess, to which the holder keeps. Its margin spares letters of about one size a second request.
+        long guess = letterCost * Math.clamp(bytes / letterCost, 1, segment.letters()) + letterCost / 4;
+        charge(fetch, Math.max(guess, fetch.priceBytes));
         fetch.phase = Phase.ASKED;
         fetch.probed = false;
         fetch.probeAt = context.env().nanos() + fetch.patience;
@@ -213,7 +219,8 @@ public final class TailFetcher implements Reviewer {
 
     private void request(Fetch fetch, long bytes) {
         Segment segment = fetch.tail().first();
-        SegmentFrame.Ask ask = new SegmentFrame.Ask(segment.idFor(fetch.agent.name), segment.next(), bytes);
+        long paid = context.env().levels().has(Feature.BOUNDED_LISTS) ? fetch.cost : 0;
+        SegmentFrame.Ask ask = new SegmentFrame.Ask(segment.idFor(fetch.agent.name), segment.next(), bytes, paid);
         if (fetch.holder == context.group()) {
             keeper.cut(ask).ifPresent(piece -> take(context.group(), piece));
         } else {
@@ -244,8 +251,9 @@ public final class TailFetcher implements Reviewer {
             return;
         }
         if (piece.letters().isEmpty()) {
-            if (fetch.probed) {
-                // The request or its answer was lost. The next tick asks again.
+            fetch.priceBytes = Math.max(fetch.priceBytes, piece.priceBytes());
+            if (fetch.probed || piece.priceBytes() > fetch.cost) {
+                // The request paid too little, or it or its answer was lost. The next tick asks again.
                 callOff(fetch);
                 var _ = enqueue(fetch);
             }
@@ -253,6 +261,7 @@ public final class TailFetcher implements Reviewer {
         }
         fetch.wantedNanos = null;
         fetch.patience = PATIENCE_NANOS;
+        fetch.priceBytes = 0;
         if (AgentSession.of(fetch.agent).leaving) {
             // It would be logged behind the departure, for nothing.
             callOff(fetch);

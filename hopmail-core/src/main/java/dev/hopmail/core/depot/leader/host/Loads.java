@@ -1,8 +1,10 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.parcel.PieceWindow;
 import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -11,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class Loads {
     private final Map<Long, Loading> underWay = new HashMap<>();
     // Hosts with loads that wait or are under way. The one that has waited longest for a turn is first.
     private final LinkedHashMap<HostSession, Line> lines = new LinkedHashMap<>();
+    private final Map<Uplinks.Uplink, LineProbe> probes = new WeakHashMap<>();
     private long bytes;
 
     Loads(GroupContext<?> context, Consumer<Resident> onLoaded) {
@@ -71,6 +75,7 @@ final class Loads {
             // A slow host takes at most half of the room.
             if (next != null
                     && next.uplink.link.backlogBytes() < BACKLOG_BYTES
+                    && (line.bytes == 0 || probeOf(next.uplink) == null)
                     && (line.bytes == 0 || line.bytes + next.agent.memory().bytes() <= room / 2)) {
                 long size = next.agent.memory().bytes();
                 if (size > context.tuning().pieceBytes() && bytes > 0 && bytes + size > room) {
@@ -84,7 +89,21 @@ final class Loads {
         return false;
     }
 
+    /** Null once the line has proved wide. A host of the release before does not answer every piece. */
+    private @Nullable LineProbe probeOf(Uplinks.Uplink uplink) {
+        if (!Feature.BOUNDED_LISTS.existsAt(uplink.link.peerRelease().newest())) {
+            return null;
+        }
+        LineProbe probe = probes.computeIfAbsent(
+                uplink, _ -> new LineProbe(context.tuning().pieceBytes()));
+        return probe.over(context.env().nanos()) ? null : probe;
+    }
+
     void tookPiece(HostSession session, long attachment) {
+        LineProbe probe = probes.get(session.uplink);
+        if (probe != null) {
+            probe.answered(context.env().nanos());
+        }
         Loading loading = underWay.get(attachment);
         if (loading != null && loading.session == session) {
             loading.taken();
@@ -101,6 +120,8 @@ final class Loads {
         private @Nullable Pieces pieces;
         private @Nullable Line charged;
         private long startNanos;
+        private int sentBytes;
+        /** Whole pieces, on a wide line. */
         private int sent;
 
         Loading(Resident agent, HostSession session, Uplinks.Uplink uplink) {
@@ -135,6 +156,7 @@ final class Loads {
                 end(pieces);
             }
             if (pieces != null
+                    && !sentInProbe(pieces)
                     && (sent == 0
                             || uplink.link.backlogBytes() < context.tuning().pieceBytes())) {
                 // A busy leader comes by late, and makes up for it.
@@ -148,6 +170,9 @@ final class Loads {
         }
 
         void taken() {
+            if (pieces == null || !wanted() || sentInProbe(pieces)) {
+                return;
+            }
             window.answered(context.env().nanos());
             while (window.open() && pieces != null && wanted()) {
                 sendUpTo(pieces, sent + 1L);
@@ -163,11 +188,29 @@ final class Loads {
         }
 
         private void sendUpTo(Pieces copy, long count) {
-            for (; sent < Math.min(count, copy.count()); sent++) {
-                session.send(new DepotFrame.Load(attachment, copy.bytes(), copy.slice(sent)));
+            for (; sent < count && pieces != null; sent++) {
                 window.sent(context.env().nanos());
+                send(copy, copy.slice(sentBytes, context.tuning().pieceBytes()));
             }
-            if (sent == copy.count()) {
+        }
+
+        /** Says whether the line's probe decides, and if so sends what that allows. */
+        private boolean sentInProbe(Pieces copy) {
+            LineProbe probe = charged == null ? null : probeOf(uplink);
+            while (probe != null && pieces != null && probe.nextBytes() > 0) {
+                startNanos = context.env().nanos();
+                // A copy that came in one piece would get no answer.
+                Slice piece = copy.slice(sentBytes, Math.min(probe.nextBytes(), copy.bytes() - 1));
+                probe.sent(piece.length(), startNanos);
+                send(copy, piece);
+            }
+            return probe != null;
+        }
+
+        private void send(Pieces copy, Slice piece) {
+            session.send(new DepotFrame.Load(attachment, copy.bytes(), piece));
+            sentBytes += piece.length();
+            if (sentBytes == copy.bytes()) {
                 end(copy);
                 onLoaded.accept(agent);
             }

@@ -89,6 +89,9 @@ public enum OldRule {
     /** Any source named {@code NAME/BOOT} was taken for that boot of {@code NAME}, however lately it had begun. */
     NAMES_PASS_FOR_BOOTS(8, 8),
 
+    /** A departure read its whole mailbox, for records of a forgotten source that pass for a lane's letters. */
+    STRAYS_SEARCHED(1, 8),
+
     /** A client's oldest closed lane was forgotten to make room for another. */
     CLOSED_LANES_EVICTED(1, 6),
     /** A broadcast's mail could be dropped without its courier's knowledge. */
