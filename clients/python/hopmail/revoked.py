@@ -29,14 +29,14 @@ class _Asking:
     wait_until: float = float("-inf")
 
 
-def _highest(prefix: str, texts: Iterable[str]) -> int:
-    found = (re.fullmatch(prefix + "([0-9]{1,18})", text) for text in texts)
-    return max((int(match[1]) for match in found if match), default=0)
+def _excepted(entry: re.Match[str]) -> list[str]:
+    return entry[2].split(",") if entry[2] else []
 
 
 def generation_of(subject: Iterable[tuple[str, str]]) -> int:
     """That of a server's certificate, or 0 if it names none."""
-    return _highest("generation-", (text for key, text in subject if key == "organizationalUnitName"))
+    found = (re.fullmatch("generation-([0-9]{1,18})", text) for key, text in subject if key == "organizationalUnitName")
+    return max((int(match[1]) for match in found if match), default=0)
 
 
 class RevokedServers:
@@ -73,9 +73,11 @@ class RevokedServers:
             self._words[address, answer[0]] = answer[1]
         answers.append(address)
 
-    def least_generation(self) -> int:
-        """A take-over revokes every server of a lower generation, with an entry such as `generation<5`."""
-        return _highest("generation<", (name for names in self._words.copy().values() for name in names))
+    def outdates(self, name: str, generation: int) -> bool:
+        """A restore revokes servers of lower generations, with `generation<5` or `generation<5 except a,b`."""
+        entries = (entry for names in self._words.copy().values() for entry in names)
+        found = (re.fullmatch("generation<([0-9]{1,18})(?: except (.+))?", entry) for entry in entries)
+        return any(match and generation < int(match[1]) and name not in _excepted(match) for match in found)
 
     def __contains__(self, name: str) -> bool:
         return any(name in names for names in self._words.copy().values())

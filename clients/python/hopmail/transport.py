@@ -99,8 +99,8 @@ class Transport:
     def _require_unrevoked(self, connection: http.client.HTTPSConnection) -> None:
         if (name := self._name_at(connection)) in self._revoked:
             raise ssl.SSLCertVerificationError(f"the server {name} has been revoked")
-        if generation_of(self._subject_at(connection)) < self._revoked.least_generation():
-            raise ssl.SSLCertVerificationError(f"the certificate of {name} is from before other servers took over")
+        if self._revoked.outdates(name, generation_of(self._subject_at(connection))):
+            raise ssl.SSLCertVerificationError(f"the certificate of {name} is from before a restore that left it out")
 
     @staticmethod
     def _parse(server: str) -> tuple[str, int]:

@@ -486,6 +486,14 @@ class ClientTest(unittest.TestCase):
             self.revoked[self.servers[1]] = ["generation<5"]
             self.assertEqual(self.client.era(), 7)
 
+    def test_so_is_one_that_a_restore_has_left_out(self):
+        self.answers = [(200, {"era": 7})]
+        with mock.patch.multiple("hopmail.revoked", REFRESH_SECONDS=0, PATIENCE_SECONDS=10):
+            self.revoked[self.servers[1]] = ["generation<6 except another,tester"]
+            self.assertEqual(self.failure(HopmailError, self.client.era).code, "untrusted")
+            self.revoked[self.servers[1]] = ["generation<6 except another,test"]
+            self.assertEqual(self.client.era(), 7)
+
     def test_a_running_client_hears_of_a_revocation_and_of_a_restore_that_undoes_it(self):
         self.answers = [(200, {"era": 7}), (200, {"era": 8})]
         with mock.patch.multiple("hopmail.revoked", REFRESH_SECONDS=0, PATIENCE_SECONDS=10):

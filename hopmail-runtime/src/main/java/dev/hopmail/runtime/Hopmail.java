@@ -4,6 +4,7 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.KnownMap;
+import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Network;
@@ -119,7 +120,7 @@ public final class Hopmail {
         client.onMap(map -> {
             // A drill revokes the servers in use, which these credentials may be meant for.
             if (!map.drill()) {
-                network.distrust(map.version(), map.revokedServers());
+                network.distrust(map.version(), Fence.serversToShun(map));
             }
         });
         if (embedded) {

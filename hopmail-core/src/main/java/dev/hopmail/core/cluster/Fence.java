@@ -2,9 +2,14 @@ package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.Identity;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How a new era shuts out the servers that took no part in it. Like {@link Admissions}, it is made of entries of
@@ -17,6 +22,8 @@ import java.util.stream.Collectors;
 public final class Fence {
     // No server can have such a name, and so it travels in every list of revoked servers.
     private static final String BELOW = "generation<";
+    private static final String EXCEPT = " except ";
+    private static final Pattern LEFT_OUT = Pattern.compile(BELOW + "([0-9]{1,18})" + EXCEPT + "(.*)");
     private static final String STRAY = "stray:";
     private static final String GONE = "gone:";
 
@@ -54,6 +61,34 @@ public final class Fence {
         return map.statedEra().restored()
                 && generation < map.era()
                 && map.servers().stream().noneMatch(listed -> listed.name().equals(server));
+    }
+
+    /**
+     * The list for hosts and clients, which have no map to ask whom it {@link #leavesOut}. So beside the revoked servers it has
+     * an entry such as {@code generation<5 except server-0,server-1}.
+     */
+    public static List<String> serversToShun(ClusterMap map) {
+        if (!map.statedEra().restored() || map.drill() || map.trial()) {
+            return map.revokedServers();
+        }
+        String listed = map.servers().stream().map(ClusterMap.Server::name).collect(Collectors.joining(","));
+        return Stream.concat(map.revokedServers().stream(), Stream.of(BELOW + map.era() + EXCEPT + listed))
+                .toList();
+    }
+
+    /** Whether such lists refuse that server by its generation. One that any list of an era excepts was added in that era. */
+    public static boolean shuns(Collection<String> lists, String server, long generation) {
+        Map<Long, Boolean> excepted = new HashMap<>();
+        for (String entry : lists) {
+            Matcher parts = LEFT_OUT.matcher(entry);
+            if (parts.matches() && generation < Long.parseLong(parts.group(1))) {
+                excepted.merge(
+                        Long.parseLong(parts.group(1)),
+                        List.of(parts.group(2).split(",")).contains(server),
+                        Boolean::logicalOr);
+            }
+        }
+        return generation < leastGeneration(lists) || excepted.containsValue(false);
     }
 
     /** The entry that makes a revoked server a stray. */

@@ -35,7 +35,7 @@ final class ServerIndex {
                 .forEach(server -> depotsByServer
                         .computeIfAbsent(server, _ -> new ArrayList<>())
                         .add(depot)));
-        revokedServers = map.revokedServers();
+        revokedServers = Fence.serversToShun(map);
         revoked = Set.copyOf(map.revoked());
         admissions = new Admissions(revoked);
         digest = Digests.ofAllButHosts(map);

@@ -74,7 +74,7 @@ public final class Topology {
         }
         Topology next =
                 new Topology(nextMap, sameServers ? index : new ServerIndex(nextMap), nextHosts, new HashMap<>());
-        if (gone.isEmpty() && sameSettings) {
+        if (sameSettings && gone.isEmpty() && next.index.revokedServers.equals(index.revokedServers)) {
             unchangedSince.forEach((depot, since) -> {
                 if (serversOf(depot).equals(next.serversOf(depot))) {
                     next.unchangedSince.put(depot, since);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ public final class Eras {
     private volatile boolean drill;
     // Null unless it has promised.
     private volatile @Nullable Set<String> promisedWith;
+    private volatile BooleanSupplier blank = () -> false;
+    private volatile boolean enteredOnHearsay;
     private long highestShown;
     private Predicate<String> fellows = _ -> true;
 
@@ -107,8 +110,28 @@ public final class Eras {
         promisedWith = others;
     }
 
-    public boolean standsAside() {
-        return aside;
+    /**
+     * For a server, whenever it opens its folder.
+     *
+     * @param blank whether its logs are empty, on any thread
+     * @param enteredOnHearsay whether it entered its era with no restored folder, while {@link #hearsay} held
+     */
+    public void holds(BooleanSupplier blank, boolean enteredOnHearsay) {
+        this.blank = blank;
+        this.enteredOnHearsay = enteredOnHearsay;
+    }
+
+    /**
+     * Whether this server only repeats the era that it names. With no data of a restored era it could not know whom that era
+     * revokes, so it may have heard the one server of a restore that died.
+     */
+    public synchronized boolean hearsay() {
+        return superseded() ? !own.restored() || blank.getAsBoolean() : enteredOnHearsay && blank.getAsBoolean();
+    }
+
+    /** The flag in its greetings: that an admin {@linkplain #standAside stands aside}, or that a server's era is {@link #hearsay}. */
+    public boolean apart() {
+        return aside || hearsay();
     }
 
     /** Whether a node's links must end as it leaves that era. A host's or a client's first link tells it its first. */
@@ -156,7 +179,10 @@ public final class Eras {
         fellows = Set.copyOf(servers)::contains;
     }
 
-    private void heardFrom(String peer, Era era) {
+    private void heardFrom(String peer, Era era, boolean hearsay) {
+        if (hearsay && own.restored()) {
+            return;
+        }
         Set<String> bound = promisedWith;
         if ((bound == null || bound.contains(peer)) && (stepTo(era, false) != Step.TAKE || fellows.test(peer))) {
             heard(era);
@@ -175,15 +201,15 @@ public final class Eras {
         return era.restored() || blank ? Step.SWITCH : Step.STOP;
     }
 
-    /** A server's verdict on a peer that has dialled it: why the link is refused, or nothing. */
-    public synchronized String admit(Identity peer, Era theirs, boolean standsAside) {
+    /** A server's verdict on a peer that has dialled it: why the link is refused, or nothing. {@code apart} is the peer's {@link #apart}. */
+    public synchronized String admit(Identity peer, Era theirs, boolean apart) {
         Identity.Role role = peer.role();
-        if (role == Identity.Role.ADMIN && standsAside) {
+        if (role == Identity.Role.ADMIN && apart) {
             return "";
         }
         // Not an admin's word either, which may come from a drill that was restored with the same authority.
         if (role == Identity.Role.SERVER) {
-            heardFrom(peer.name(), theirs);
+            heardFrom(peer.name(), theirs, apart);
         } else if (role == Identity.Role.HOST && theirs.number() <= own.number() + MOST_AHEAD_MILLIS) {
             highestShown = Math.max(highestShown, theirs.number());
         }
@@ -207,11 +233,12 @@ public final class Eras {
      * Takes the era in a server's answer to a link that this process dialled, and says whether frames may follow if the
      * server lets them. One that dialled with no era is let in everywhere, and may have entered another meanwhile.
      *
+     * @param hearsay that server's {@link #hearsay}
      * @param ofNode the era that the link's node is in now
      */
-    public synchronized boolean welcomed(String peer, Era theirs, Era ofNode) {
+    public synchronized boolean welcomed(String peer, Era theirs, boolean hearsay, Era ofNode) {
         Era before = own;
-        heardFrom(peer, theirs);
+        heardFrom(peer, theirs, hearsay);
         return aside
                 || (theirs.number() == own.number()
                         && (before.none() || before.equals(own))

@@ -32,6 +32,22 @@ class FenceTest {
     }
 
     @Test
+    void hostsAndClientsShunWhomARestoreLeavesOut() {
+        List<Restore> restores = List.of(new Restore(200, 1, 1, Restore.Source.BACKUP));
+        List<String> before =
+                Fence.serversToShun(onMachines(List.of(), "m1", "m2").inEra(200, restores));
+        List<String> grown =
+                Fence.serversToShun(onMachines(List.of(), "m1", "m2", "m3").inEra(200, restores));
+
+        assertThat(Fence.shuns(before, "on-m1", 0)).isFalse();
+        assertThat(Fence.shuns(before, "on-m3", 0)).isTrue();
+        assertThat(Fence.shuns(before, "on-m3", 200)).isFalse();
+        assertThat(Fence.shuns(Stream.concat(before.stream(), grown.stream()).toList(), "on-m3", 0))
+                .isFalse();
+        assertThat(Fence.serversToShun(onMachines(List.of(), "m1", "m2"))).isEmpty();
+    }
+
+    @Test
     void aStrayIsDialledUnlessAServerHasItsAddress() {
         assertThat(Fence.strays(onMachines(SHUTTING_OUT, "m1", "m2")))
                 .containsExactly(new Fence.Stray("old", "m9:7400"));

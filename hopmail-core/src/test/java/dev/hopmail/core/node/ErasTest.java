@@ -24,6 +24,26 @@ class ErasTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"SERVER", "HOST"})
+    void aRestoredEraIsNotLeftOnTheWordOfAnEmptyServer(Role role) {
+        Era dead = new Era(900, true);
+        Eras emptied = in(Role.SERVER, FIRST);
+        emptied.holds(() -> true, false);
+        var _ = admits(emptied, Role.SERVER, dead);
+        Eras sound = in(role, RESTORED);
+
+        var _ = sound.welcomed("emptied", emptied.highest(), emptied.apart(), RESTORED);
+        emptied.holds(() -> true, emptied.hearsay());
+        emptied.enter(dead);
+        var _ = sound.welcomed("emptied", dead, emptied.apart(), RESTORED);
+        assertThat(sound.highest()).isEqualTo(RESTORED);
+
+        emptied.holds(() -> false, true);
+        var _ = sound.welcomed("filled", dead, emptied.apart(), RESTORED);
+        assertThat(sound.highest()).isEqualTo(dead);
+    }
+
+    @ParameterizedTest
     @EnumSource
     void aLinkJoinsOneEraAndOnlyServersStopAServer(Role role) {
         assertThat(admits(in(Role.SERVER, RESTORED), role, RESTORED)).isTrue();
@@ -49,14 +69,14 @@ class ErasTest {
     @Test
     void aHostTakesItsFirstEraOnTheLinkThatNamesItButNoLaterOne() {
         Eras host = new Eras(Role.HOST);
-        assertThat(host.welcomed("server-0", FIRST, Era.NONE)).isTrue();
-        assertThat(host.welcomed("server-0", RESTORED, Era.NONE)).isFalse();
+        assertThat(host.welcomed("server-0", FIRST, false, Era.NONE)).isTrue();
+        assertThat(host.welcomed("server-0", RESTORED, false, Era.NONE)).isFalse();
         assertThat(host.own()).isEqualTo(RESTORED);
-        assertThat(host.welcomed("server-0", FIRST, Era.NONE)).isFalse();
-        assertThat(host.welcomed("server-0", RESTORED, FIRST))
+        assertThat(host.welcomed("server-0", FIRST, false, Era.NONE)).isFalse();
+        assertThat(host.welcomed("server-0", RESTORED, false, FIRST))
                 .as("its node has yet to leave the first")
                 .isFalse();
-        assertThat(host.welcomed("server-0", RESTORED, RESTORED)).isTrue();
+        assertThat(host.welcomed("server-0", RESTORED, false, RESTORED)).isTrue();
     }
 
     @Test
@@ -84,12 +104,12 @@ class ErasTest {
 
         assertThat(upgraded.admit(new Identity(Role.SERVER, "server-3"), FIRST, false))
                 .isNotEmpty();
-        assertThat(upgraded.welcomed("server-3", FIRST, Era.NONE)).isFalse();
+        assertThat(upgraded.welcomed("server-3", FIRST, false, Era.NONE)).isFalse();
         assertThat(upgraded.highest()).isEqualTo(Era.NONE);
 
-        var _ = upgraded.welcomed("server-1", FIRST, Era.NONE);
+        var _ = upgraded.welcomed("server-1", FIRST, false, Era.NONE);
         assertThat(upgraded.highest()).isEqualTo(FIRST);
-        var _ = upgraded.welcomed("server-3", RESTORED, Era.NONE);
+        var _ = upgraded.welcomed("server-3", RESTORED, false, Era.NONE);
         assertThat(upgraded.highest()).isEqualTo(RESTORED);
     }
 }

@@ -25,6 +25,7 @@ public final class EraFolders {
 
     // Takes the mark's place once all the old data has been set aside.
     private static final String CLEARED = "cleared";
+    private static final String HEARSAY = "hearsay";
     private static final String STAGED = "restore-";
     private static final String KEPT = "before-";
     private static final Set<String> COPIED = Set.of("format", "identity");
@@ -50,7 +51,7 @@ public final class EraFolders {
     }
 
     /** For a server that the restore did not reach, or that is back on an older disk. Its peers will fill it. */
-    public static void stageEmpty(Path data, long era) throws IOException {
+    public static void stageEmpty(Path data, long era, boolean hearsay) throws IOException {
         // Old files may have been put back beside what an earlier switch to this era kept.
         Path free = kept(data, era);
         for (int copy = 1; Files.exists(free); copy++) {
@@ -63,7 +64,15 @@ public final class EraFolders {
         if (Files.exists(staged)) {
             delete(staged);
         }
+        if (hearsay) {
+            PrivateFiles.replace(staged.resolve(HEARSAY), new byte[0]);
+        }
         PrivateFiles.replace(staged.resolve(MARK), new byte[0]);
+    }
+
+    /** Whether its present era was {@linkplain #stageEmpty entered empty}, on hearsay. */
+    public static boolean enteredOnHearsay(Path data) {
+        return Files.exists(data.resolve(HEARSAY));
     }
 
     /** Puts a {@linkplain #ready ready} folder's contents in the old ones' place. After a kill, it goes on where it was. */

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +21,7 @@ public final class MachineMemory {
 
     private static final Logger LOG = LoggerFactory.getLogger(MachineMemory.class);
     private static final String LINK = "data";
+    private static final String VIEW = "view";
 
     private MachineMemory() {}
 
@@ -38,19 +40,35 @@ public final class MachineMemory {
 
     /** Makes that folder if need be. It first deletes those whose data folder has gone, and any other that is superseded. */
     public static void claim(Path own, Path data, Predicate<Path> superseded) throws IOException {
+        claim(own, data, superseded, view());
+    }
+
+    /** A link says that a data folder has gone only in the view of the file system in which it was made. */
+    static void claim(Path own, Path data, Predicate<Path> superseded, String view) throws IOException {
+        String mark = VIEW + "-" + hash(view);
         List<Path> all;
         try (Stream<Path> folders = Files.list(own.resolve("..").normalize())) {
             all = folders.toList();
         }
         for (Path other : all) {
-            boolean gone = Files.isSymbolicLink(other.resolve(LINK)) && Files.notExists(other.resolve(LINK));
+            boolean gone = Files.exists(other.resolve(mark))
+                    && Files.isSymbolicLink(other.resolve(LINK))
+                    && Files.notExists(other.resolve(LINK));
             if (gone || (!other.equals(own) && superseded.test(other))) {
                 deleteStray(other);
             }
         }
         if (Files.notExists(own)) {
             Files.createSymbolicLink(PrivateFiles.folder(own).resolve(LINK), data);
+            Files.write(own.resolve(mark), new byte[0]);
         }
+    }
+
+    /** Containers may share this memory. Linux uses a namespace's number again, so the root's age goes with it. */
+    private static String view() throws IOException {
+        Path namespace = Path.of("/proc/self/ns/mnt");
+        return (Files.isSymbolicLink(namespace) ? Files.readSymbolicLink(namespace) : "") + " "
+                + Files.readAttributes(Path.of("/"), BasicFileAttributes.class).creationTime();
     }
 
     /** Any text as part of a file's name. */

@@ -44,7 +44,7 @@ public final class Greeting {
      * What its sender runs, and its era.
      *
      * @param level as {@link Levels#known}
-     * @param aside as {@link dev.hopmail.core.node.Eras#standAside}
+     * @param aside as {@link dev.hopmail.core.node.Eras#apart}
      */
     public record Standing(Release release, int level, Era era, boolean aside) {
         static Standing of(Levels levels, Era era, boolean aside) {

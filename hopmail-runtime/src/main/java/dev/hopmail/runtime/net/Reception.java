@@ -99,7 +99,7 @@ final class Reception implements TlsConnection.Owner {
                 admit(hello, standing, peer);
             } else if (peer.role() == Identity.Role.SERVER) {
                 // A restore may have ended the level that parts them, so each must still hear of the other's era.
-                var _ = network.eras().admit(peer, standing.era(), false);
+                var _ = network.eras().admit(peer, standing.era(), standing.aside());
                 refuse(refusal, false, network.eras().highest());
             } else {
                 refuse(refusal, false);
@@ -165,7 +165,10 @@ final class Reception implements TlsConnection.Owner {
         connection.write(Greeting.encode(
                 Greeting.WELCOME,
                 new Greeting.Welcome(reason, routine),
-                standing == null ? null : Greeting.Standing.of(network.levels(), named, false)));
+                standing == null
+                        ? null
+                        : Greeting.Standing.of(
+                                network.levels(), named, network.eras().apart())));
         close();
     }
 

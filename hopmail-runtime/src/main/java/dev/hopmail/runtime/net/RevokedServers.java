@@ -76,12 +76,12 @@ public final class RevokedServers {
         return names.contains(server);
     }
 
-    /** Whether it revokes every server of that generation. */
-    boolean containsGeneration(long generation) {
-        if (generation < Fence.leastGeneration(names)) {
+    /** Whether it revokes that server by its generation. */
+    boolean containsGeneration(String server, long generation) {
+        if (Fence.shuns(names, server, generation)) {
             followFile();
         }
-        return generation < Fence.leastGeneration(names);
+        return Fence.shuns(names, server, generation);
     }
 
     /** A host that refuses every server hears of a newer map only through the file, from {@code hopmail join}. */

@@ -326,7 +326,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             transmit(Greeting.encode(
                     Greeting.HELLO,
                     hello,
-                    Greeting.Standing.of(network.levels(), era, network.eras().standsAside())));
+                    Greeting.Standing.of(network.levels(), era, network.eras().apart())));
         }
     }
 
@@ -338,7 +338,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     private String revocation() {
         return "the identity " + peer.name() + " has been revoked"
-                + (network.isRevoked(peer) ? "" : ", since its certificate is from before other servers took over");
+                + (network.isRevoked(peer)
+                        ? ""
+                        : ", since its certificate is from before other servers took over, or a restore left it out");
     }
 
     @Override
@@ -350,7 +352,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         } else if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
             transmit(Greeting.encode(
-                    Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(network.levels(), era, false)));
+                    Greeting.WELCOME,
+                    Greeting.Welcome.YES,
+                    Greeting.Standing.of(network.levels(), era, network.eras().apart())));
         } else if (phase == Phase.DIALLING && shunning) {
             // It has read the greeting. Nothing that it answers counts, least of all its era.
             refuse(revocation());
@@ -387,7 +391,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         }
         standing = theirs;
         peerRelease = theirs == null ? peerRelease : theirs.release();
-        boolean sameEra = theirs != null && network.eras().welcomed(peer.name(), theirs.era(), loop.era());
+        boolean sameEra =
+                theirs != null && network.eras().welcomed(peer.name(), theirs.era(), theirs.aside(), loop.era());
         if (welcome.refusal().isEmpty() && sameEra) {
             phase = Phase.OPEN;
             welcomed = true;

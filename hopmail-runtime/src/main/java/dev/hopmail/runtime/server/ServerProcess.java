@@ -121,6 +121,7 @@ public final class ServerProcess implements AutoCloseable {
         int level = Migration.levelOf(settings.data(), newest, network.credentials());
         // Only now, since a folder of an earlier release names its server nowhere but in the map.
         files.adopt(eraOf(files, saved));
+        eras.holds(files::blank, EraFolders.enteredOnHearsay(settings.data()));
         eras.enter(files.identity().era());
         network.levels().resume(level, higher -> LevelFile.write(settings.data(), higher));
         new FailoverFile(settings.data()).keep(eras.failovers());
@@ -248,7 +249,7 @@ public final class ServerProcess implements AutoCloseable {
             if (eras.stepTo(next, files.blank()) == Eras.Step.SWITCH
                     && !EraFolders.ready(settings.data(), next.number())) {
                 LOG.warn("{} has no data of era {}, so it sets its own aside and joins empty", name, next.number());
-                EraFolders.stageEmpty(settings.data(), next.number());
+                EraFolders.stageEmpty(settings.data(), next.number(), eras.hearsay());
             }
             if (noteOnceWritable(files, next)) {
                 files.close();

@@ -76,7 +76,7 @@ class EraFoldersTest {
     @Test
     void anEmptySwitchKeepsTheOldDataAndWhatAnEarlierOneKept() throws IOException {
         Files.writeString(Files.createDirectories(kept.resolve("wal")).resolve("1.log"), "earlier");
-        EraFolders.stageEmpty(data, NEW.number());
+        EraFolders.stageEmpty(data, NEW.number(), false);
         announce();
 
         assertThat(reopen()).isEqualTo(new IdentityFile(OWNER, NEW, Era.NONE));

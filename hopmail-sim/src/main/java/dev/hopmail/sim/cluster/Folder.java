@@ -32,6 +32,7 @@ public final class Folder implements MapStore {
     Era era = Era.NONE;
 
     Era next = Era.NONE;
+    boolean enteredOnHearsay;
     int level;
     FailoverHistory failovers = FailoverHistory.NONE;
     /** What restores have staged in it, by era. */
@@ -104,6 +105,7 @@ public final class Folder implements MapStore {
         copy.map = map;
         copy.era = era;
         copy.next = next;
+        copy.enteredOnHearsay = enteredOnHearsay;
         copy.level = level;
         copy.failovers = failovers;
         copy.promises.putAll(promises);

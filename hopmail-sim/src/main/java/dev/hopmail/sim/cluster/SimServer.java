@@ -190,6 +190,7 @@ public final class SimServer {
             return true;
         });
         Eras eras = process.eras();
+        eras.holds(own::blank, own.enteredOnHearsay);
         eras.failovers().resume(own.failovers, history -> {
             own.failovers = history;
             return true;
@@ -219,7 +220,11 @@ public final class SimServer {
             eras.enter(next);
         } else if (step == Eras.Step.SWITCH || stoppedFor != next.number()) {
             if (step == Eras.Step.SWITCH) {
-                folder.staged.computeIfAbsent(next.number(), _ -> folder.empty());
+                folder.staged.computeIfAbsent(next.number(), _ -> {
+                    Folder empty = folder.empty();
+                    empty.enteredOnHearsay = eras.hearsay();
+                    return empty;
+                });
             }
             folder.next = next;
             machine.kill();

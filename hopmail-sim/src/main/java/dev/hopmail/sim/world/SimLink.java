@@ -223,9 +223,14 @@ final class SimLink extends StreamLink {
             return false;
         }
         boolean admitted = theirs.admit(
-                        owner.process().identity(), era, owner.eras().standsAside())
+                        owner.process().identity(), era, owner.eras().apart())
                 .isEmpty();
-        return owner.eras().welcomed(server.identity().name(), admitted ? theirs.own() : theirs.highest(), owner.era())
+        return owner.eras()
+                        .welcomed(
+                                server.identity().name(),
+                                admitted ? theirs.own() : theirs.highest(),
+                                theirs.apart(),
+                                owner.era())
                 && admitted
                 && acceptor != null
                 && acceptor.era().equals(theirs.own());
@@ -237,9 +242,14 @@ final class SimLink extends StreamLink {
         boolean shunned = owner.process().refuses(server);
         if (refused && !shunned) {
             var _ = owner.eras()
-                    .welcomed(server.identity().name(), server.eras().highest(), owner.era());
+                    .welcomed(
+                            server.identity().name(),
+                            server.eras().highest(),
+                            server.eras().apart(),
+                            owner.era());
         } else if (shunned && !refused) {
-            var _ = server.eras().admit(owner.process().identity(), era, false);
+            var _ = server.eras()
+                    .admit(owner.process().identity(), era, owner.eras().apart());
         }
         return refused || shunned;
     }
