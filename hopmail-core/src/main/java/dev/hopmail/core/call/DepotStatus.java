@@ -43,9 +43,16 @@ public record DepotStatus(
      *
      * @param draining the leader knows of its drain, and all that it decided before has been applied
      * @param agents without those that are parked
+     * @param spooling events of its devices wait in its spool
      */
     public record HostStatus(
-            String name, boolean up, boolean draining, int agents, int parked, long clockOffsetMicros) {}
+            String name,
+            boolean up,
+            boolean draining,
+            int agents,
+            int parked,
+            long clockOffsetMicros,
+            @Since(9) boolean spooling) {}
 
     /**
      * Something that needs an operator.

@@ -478,6 +478,7 @@ public record ClusterMap(
      *
      * @param move null once it has all its agents there
      * @param rewired rises whenever the register takes a device from it
+     * @param lost the {@link DeviceMask} of those devices, or 0 if they may be any
      */
     public record Host(
             String name,
@@ -486,21 +487,22 @@ public record ClusterMap(
             int depot,
             boolean draining,
             @Since(5) @Nullable Move move,
-            @Since(REWIRED_LEVEL) long rewired) {
+            @Since(REWIRED_LEVEL) long rewired,
+            @Since(9) long lost) {
         public static final int REWIRED_LEVEL = 7;
 
         /** One that is not moving. */
         public Host(String name, String region, String machine, int depot, boolean draining) {
-            this(name, region, machine, depot, draining, null, 0);
+            this(name, region, machine, depot, draining, null, 0, 0);
         }
 
         public Host movingTo(int newDepot, long mapVersion, boolean optional) {
             Move begun = new Move(depot, mapVersion, optional, false);
-            return new Host(name, region, machine, newDepot, draining, begun, rewired);
+            return new Host(name, region, machine, newDepot, draining, begun, rewired, lost);
         }
 
         public Host withMove(Move changed) {
-            return new Host(name, region, machine, depot, draining, changed, rewired);
+            return new Host(name, region, machine, depot, draining, changed, rewired, lost);
         }
 
         /** The depot that it is leaving, or 0. */
@@ -514,15 +516,34 @@ public record ClusterMap(
         }
 
         public Host inDistrict(int newDepot) {
-            return new Host(name, region, machine, newDepot, draining, null, rewired);
+            return new Host(name, region, machine, newDepot, draining, null, rewired, lost);
         }
 
         public Host withDraining(boolean nowDraining) {
-            return new Host(name, region, machine, depot, nowDraining, move, rewired);
+            return new Host(name, region, machine, depot, nowDraining, move, rewired, lost);
         }
 
+        /** With a mark from another map, which may stand for any device. */
         public Host rewiredAt(long mark) {
-            return new Host(name, region, machine, depot, draining, move, Math.max(rewired, mark));
+            return mark > rewired ? rewiredAt(mark, DeviceMask.ALL) : this;
+        }
+
+        /** Once it has lost the devices of that {@link DeviceMask} too. */
+        public Host rewiredAt(long mark, long devices) {
+            long all = lostDevices() | devices;
+            return new Host(
+                    name,
+                    region,
+                    machine,
+                    depot,
+                    draining,
+                    move,
+                    Math.max(rewired, mark),
+                    all == DeviceMask.ALL ? 0 : all);
+        }
+
+        public long lostDevices() {
+            return rewired == 0 ? DeviceMask.NONE : lost == 0 ? DeviceMask.ALL : lost;
         }
     }
 }

@@ -31,7 +31,7 @@ final class AccessChanges {
         this.state = decision.state;
     }
 
-    void revoke(String entry) {
+    void revoke(String entry, DepotPoll poll) {
         ClusterMap map = state.map();
         if (map.revoked().contains(Limits.checkName("a revoked identity's", entry))) {
             return;
@@ -49,6 +49,9 @@ final class AccessChanges {
             }
         }
         dropGrantsOf(entry);
+        map.hosts().stream()
+                .filter(host -> entry.equals(RosterState.revocationOfHost(host.name())))
+                .forEach(host -> HoldDesk.adopt(decision, new DeviceGuards(state, poll).bequestsOf(host)));
         decision.records.addAll(LockDesk.bequests(state, List.of(entry)));
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
         if (Admissions.admittedBy(entry).isEmpty()) {

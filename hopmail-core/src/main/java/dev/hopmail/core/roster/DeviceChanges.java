@@ -4,16 +4,22 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.DeviceLocks;
 import dev.hopmail.core.roster.state.DeviceRegister;
 import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -41,7 +47,7 @@ final class DeviceChanges {
         decision.records.add(new RosterRecord.RegisterOpened());
     }
 
-    void assign(RosterRequest.AssignDevices order) {
+    void assign(RosterRequest.AssignDevices order, DepotPoll poll) {
         String host = order.host();
         if (decision.state.topology().host(host) == null) {
             throw new HopmailException(Problem.UNKNOWN_HOST, "there is no host named " + host);
@@ -59,18 +65,33 @@ final class DeviceChanges {
                     taken.getFirst() + " is assigned to " + register.hostOf(taken.getFirst())
                             + "; if that very device has been rewired, add --move");
         }
+        changed.forEach(device -> requireOneSpelling(device, host));
         if (register.countOf(host) + changed.size() > Limits.HOST_DEVICES) {
             throw new IllegalArgumentException("a host may have " + Limits.HOST_DEVICES + " devices, not "
                     + (register.countOf(host) + changed.size()));
         }
-        change(host, changed, "assign devices", "to " + host + (taken.isEmpty() ? "" : ", " + from(taken)));
+        change(poll, host, changed, "assign devices", "to " + host + (taken.isEmpty() ? "" : ", " + from(taken)));
     }
 
-    void unassign(List<String> devices) {
+    /** Otherwise the device could go to another host under its second name, and leave its first behind. */
+    private void requireOneSpelling(String device, String host) {
+        Optional<String> other = register.spellingsOf(device)
+                .filter(name -> !register.hostOf(name).equals(host))
+                .findFirst();
+        if (other.isPresent() && register.hostOf(device).isEmpty()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    device + " is another spelling of " + other.get() + ", which is assigned to "
+                            + register.hostOf(other.get())
+                            + "; use that spelling, or give this device a name of its own");
+        }
+    }
+
+    void unassign(List<String> devices, DepotPoll poll) {
         List<String> assigned = checked(devices).stream()
                 .filter(device -> !register.hostOf(device).isEmpty())
                 .toList();
-        change("", assigned, "unassign devices", from(assigned));
+        change(poll, "", assigned, "unassign devices", from(assigned));
     }
 
     private static List<String> checked(List<String> devices) {
@@ -112,28 +133,40 @@ final class DeviceChanges {
 
     /**
      * A restore would give those devices back to hosts that cannot know what others have sent them. The mark is in the map,
-     * so that the host's process and every server remember it. A device that was never assigned is with those who report it.
+     * so that the host's process and every server remember it. It also has depots ask where the devices of their unknown outcomes are.
      */
-    private void markFormerHosts(String heir, List<String> devices) {
-        List<ClusterMap.Host> marked = devices.stream()
-                .flatMap(device -> register.hostOf(device).isEmpty()
-                        ? decision.state.directory.reporters(device).stream()
-                        : Stream.of(register.hostOf(device)))
-                .filter(name -> !name.equals(heir))
-                .distinct()
-                .flatMap(name -> Stream.ofNullable(decision.state.topology().host(name)))
-                .map(host -> host.rewiredAt(Math.max(host.rewired() + 1, decision.micros)))
+    private void markFormerHosts(DeviceGuards guards, String heir, List<String> devices) {
+        Topology topology = decision.state.topology();
+        boolean named = Feature.DEVICE_HISTORY.existsAt(decision.state.releases.level);
+        Map<String, Long> lost = new TreeMap<>();
+        for (String device : devices) {
+            Set<String> formers = new HashSet<>(DeviceGuards.hostsOf(decision.state, device));
+            if (register.hostOf(device).isEmpty()) {
+                guards.outcomesAt(device, heir).forEach(outcome -> formers.add(outcome.host()));
+                guards.silentDepots(device, "")
+                        .forEach(depot -> topology.district(depot).forEach(host -> formers.add(host.name())));
+            }
+            formers.forEach(name -> lost.merge(name, DeviceMask.of(device), (some, more) -> some | more));
+        }
+        lost.remove(heir);
+        List<ClusterMap.Host> marked = lost.keySet().stream()
+                .flatMap(name -> Stream.ofNullable(topology.host(name)))
+                .map(host -> host.rewiredAt(
+                        Math.max(host.rewired() + 1, decision.micros),
+                        named ? lost.getOrDefault(host.name(), DeviceMask.ALL) : DeviceMask.ALL))
                 .toList();
         if (!marked.isEmpty()) {
             decision.records.add(RosterRecord.Edited.ofHosts(marked));
         }
     }
 
-    private void change(String host, List<String> devices, String action, String detail) {
+    private void change(DepotPoll poll, String host, List<String> devices, String action, String detail) {
         if (!devices.isEmpty()) {
             requireFree(host, devices);
-            devices.forEach(device -> HoldDesk.requireStillHeld(decision.state, device, host));
-            markFormerHosts(host, devices);
+            DeviceGuards guards = new DeviceGuards(decision.state, poll);
+            devices.forEach(device -> guards.requireFreeToGo(device, host));
+            devices.forEach(device -> poll.inherited.addAll(guards.outcomesAt(device, host)));
+            markFormerHosts(guards, host, devices);
             decision.records.add(new RosterRecord.Assigned(host, devices));
             decision.audit(action, Names.summary(devices), detail);
         }

@@ -7,7 +7,6 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldBook;
@@ -20,8 +19,6 @@ import dev.hopmail.core.roster.state.RosterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -106,31 +103,6 @@ final class HoldDesk {
         return "on " + hold.scope().label() + ", for " + hold.person() + ": " + hold.reason();
     }
 
-    /** A hold on a host or region stays where it is, so a device must not be rewired from under one. */
-    static void requireStillHeld(RosterState state, String device, String to) {
-        String assigned = state.register.hostOf(device);
-        (assigned.isEmpty() ? state.directory.reporters(device) : Set.of(assigned))
-                .forEach(from -> requireStillHeld(state, device, from, to));
-    }
-
-    private static void requireStillHeld(RosterState state, String device, String from, String to) {
-        Topology topology = state.topology();
-        List<Hold> holds = state.holds.book.active().on(device).toList();
-        Optional<Hold> left = holds.stream()
-                .filter(hold -> hold.scope().namesPlace() && topology.mayCover(hold.scope(), from))
-                .filter(hold -> to.isEmpty() || !topology.mayCover(hold.scope(), to))
-                .findFirst();
-        if (left.isPresent()
-                && holds.stream()
-                        .noneMatch(hold -> !hold.scope().namesPlace()
-                                && !hold.scope().device().isEmpty())) {
-            throw new HopmailException(
-                    Problem.CONFLICT,
-                    left.get().label() + " covers " + device + " only while " + from
-                            + " has it. Hold the device itself first: hopmail hold add --device " + device);
-        }
-    }
-
     /** Says whether the depot needs a {@link #book}. */
     boolean asked(RosterState state, int depot, HoldFrame.Ask ask) {
         copied.put(depot, ask.version());
@@ -151,8 +123,10 @@ final class HoldDesk {
     static HoldFrame.Rewired locate(RosterState state, HoldFrame.Locate question) {
         Map<String, String> heirs = new TreeMap<>();
         for (UnknownOutcome outcome : question.outcomes()) {
-            String host = state.register.hostOf(outcome.device());
-            heirs.put(outcome.id(), outcome.isAt(host) ? "" : host);
+            Stream<String> hosts = state.register.hostsOfAnySpelling(outcome.device());
+            heirs.put(
+                    outcome.id(),
+                    hosts.filter(host -> !outcome.isAt(host)).findFirst().orElse(""));
         }
         return new HoldFrame.Rewired(question.mapVersion(), heirs);
     }

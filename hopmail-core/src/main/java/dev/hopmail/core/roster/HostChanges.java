@@ -46,7 +46,7 @@ public final class HostChanges {
                 .toList();
     }
 
-    void add(List<Host> asked, boolean newDistrict) {
+    void add(List<Host> asked, boolean newDistrict, DepotPoll poll) {
         List<Host> fresh = asked.stream().distinct().filter(this::isNew).toList();
         if (fresh.isEmpty()) {
             return;
@@ -55,6 +55,7 @@ public final class HostChanges {
         Map<String, SequencedMap<Integer, Integer>> districtSizes = new HashMap<>();
         List<Group> depots = new ArrayList<>();
         List<Host> seated = new ArrayList<>();
+        DeviceGuards guards = new DeviceGuards(decision.state, poll);
         int together = newDistrict ? addDepot(depots, fresh.getFirst().region()) : 0;
         for (Host host : fresh) {
             SequencedMap<Integer, Integer> sizes =
@@ -63,6 +64,7 @@ public final class HostChanges {
             if (depot == 0) {
                 depot = nextDistrict(host.region(), sizes, depots);
             }
+            guards.requireHoldsKnown(host.region(), depot);
             seated.add(host.inDistrict(depot));
             sizes.putLast(depot, sizes.getOrDefault(depot, 0) + 1);
         }
@@ -239,7 +241,7 @@ public final class HostChanges {
         }
     }
 
-    void remove(List<String> names) {
+    void remove(List<String> names, DepotPoll poll) {
         List<String> leaving = names.stream()
                 .distinct()
                 .filter(name -> !topology.removedHost(name))
@@ -247,11 +249,13 @@ public final class HostChanges {
         if (leaving.isEmpty()) {
             return;
         }
+        DeviceGuards guards = new DeviceGuards(decision.state, poll);
         for (String name : leaving) {
             if (!host(name).draining()) {
                 throw new HopmailException(
                         Problem.CONFLICT, name + " may still run agents; first run: hopmail drain " + name);
             }
+            guards.requireFreeToLeave(host(name));
         }
         List<String> revoked =
                 leaving.stream().map(RosterState::revocationOfHost).toList();

@@ -21,6 +21,7 @@ import dev.hopmail.core.group.Service;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -76,6 +77,7 @@ public final class Roster implements Service<RosterRecord> {
     private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
     private final UpgradeDesk upgrades;
+    private final DepotPolls polls;
     private final CanaryDesk canaries;
     private Watchers watchers;
     private Balancer balancer;
@@ -113,6 +115,7 @@ public final class Roster implements Service<RosterRecord> {
         this.watchers = new Watchers(context.env());
         this.holds = new HoldDesk(context);
         this.balancer = new Balancer(context);
+        this.polls = new DepotPolls(context);
         this.upgrades = new UpgradeDesk(context);
         this.canaries = new CanaryDesk(context);
     }
@@ -188,21 +191,30 @@ public final class Roster implements Service<RosterRecord> {
         rollout = null;
         queue.clear();
         hostRequests.forget();
+        polls.forget();
         deciding = false;
     }
 
     @Override
     public void call(Link link, long id, Identity caller, Request request) {
-        Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
+        Request change = request instanceof RosterRequest.Order order ? order.change() : request;
+        DepotPoll poll = request instanceof RosterRequest.Order order && isDue(order)
+                ? polls.begin(state, change)
+                : polls.none();
+        Consumer<Answer> reply =
+                answer -> polls.end(state, change, poll, () -> link.send(CallFrame.Return.of(id, answer)));
         Task task = new Task(
                 caller.name(),
                 decision -> {
                     Answer denial = denial(caller, request);
-                    return denial != null ? constant(denial) : decide(decision, request);
+                    return denial != null
+                            ? constant(denial)
+                            : request instanceof RosterRequest.Order order
+                                    ? decideOrder(decision, order, poll)
+                                    : decide(decision, request);
                 },
                 reply,
                 request instanceof SupervisorRequest.FetchPiece);
-        Request change = request instanceof RosterRequest.Order order ? order.change() : request;
         if (change instanceof RosterRequest.RemoveServer
                 || change instanceof RosterRequest.AddHosts
                 || change instanceof RosterRequest.Finalize
@@ -211,11 +223,17 @@ public final class Roster implements Service<RosterRecord> {
             long askedNanos = context.env().nanos();
             BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
                     ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)
-                    : () -> hasHeard("");
+                    : () -> poll.pursue() && hasHeard("");
             enqueueOnceHeard(task, heard, context.term(), askedNanos);
-        } else {
+        } else if (poll.pursue()) {
             enqueue(task);
+        } else {
+            enqueueOnceHeard(task, poll::pursue, context.term(), context.env().nanos());
         }
+    }
+
+    private boolean isDue(RosterRequest.Order order) {
+        return state.founded() && state.orders.earlier(order) == null && state.orders.objection(order) == null;
     }
 
     /** A request's turn may come just after its caller has lost its rights, which no server's map shows yet. */
@@ -261,7 +279,7 @@ public final class Roster implements Service<RosterRecord> {
         return heir.isEmpty() ? watchers.complete() || unheard.findAny().isEmpty() : unheard.noneMatch(heir::equals);
     }
 
-    private Supplier<Answer> decideOrder(Decision decision, RosterRequest.Order order) {
+    private Supplier<Answer> decideOrder(Decision decision, RosterRequest.Order order, DepotPoll poll) {
         RosterRecord.Ordered decided = state.orders.earlier(order);
         if (decided == null) {
             Answer objection = state.orders.objection(order);
@@ -269,7 +287,7 @@ public final class Roster implements Service<RosterRecord> {
                 return constant(objection);
             }
             // A refusal is recorded too, or a late copy could be obeyed once its cause has gone.
-            decided = obey(decision, order);
+            decided = obey(decision, order, poll);
             decision.records.add(decided);
         }
         if (!decided.problem().isEmpty()) {
@@ -284,9 +302,9 @@ public final class Roster implements Service<RosterRecord> {
         };
     }
 
-    private RosterRecord.Ordered obey(Decision decision, RosterRequest.Order order) {
+    private RosterRecord.Ordered obey(Decision decision, RosterRequest.Order order, DepotPoll poll) {
         try {
-            change(decision, order.change());
+            change(decision, order.change(), poll);
             return new RosterRecord.Ordered(order.after() + 1, order.token(), "", "");
         } catch (HopmailException | IllegalArgumentException thrown) {
             ServerAnswer.Refused refusal = decision.refuse(thrown);
@@ -295,7 +313,7 @@ public final class Roster implements Service<RosterRecord> {
         }
     }
 
-    private void change(Decision decision, RosterRequest.Change change) {
+    private void change(Decision decision, RosterRequest.Change change, DepotPoll poll) {
         switch (change) {
             case RosterRequest.AddServer add -> new ServerChanges(decision).add(add.server(), add.share());
             case RosterRequest.RemoveServer remove ->
@@ -307,16 +325,17 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.SetGroupSize set -> Reshaping.setSize(decision, set.size(), watchers.working());
             case RosterRequest.SetNear set -> Reshaping.setNear(decision, set, watchers.working());
             case RosterRequest.AddHosts add ->
-                new HostChanges(decision, possibleFounders()).add(add.hosts(), add.newDistrict());
+                new HostChanges(decision, possibleFounders()).add(add.hosts(), add.newDistrict(), poll);
             case RosterRequest.RemoveHosts remove ->
-                new HostChanges(decision, watchers.working()).remove(remove.hosts());
+                new HostChanges(decision, watchers.working()).remove(remove.hosts(), poll);
             case RosterRequest.MoveHosts move ->
                 new HostChanges(decision, possibleFounders()).move(move.hosts(), move.depot());
             case RosterRequest.SetBalancing set -> Balancer.set(decision, set.on());
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.working()).drain(drain.hosts(), drain.draining());
-            case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
-            case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
+            case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign, poll);
+            case RosterRequest.UnassignDevices unassign ->
+                new DeviceChanges(decision).unassign(unassign.devices(), poll);
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
             case RosterRequest.GrantRights order -> new PolicyChanges(decision).grant(order);
             case RosterRequest.SetSignOn set -> new PolicyChanges(decision).signOn(set.provider());
@@ -341,7 +360,7 @@ public final class Roster implements Service<RosterRecord> {
 
     private Supplier<Answer> decide(Decision decision, Request request) {
         switch (request) {
-            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry());
+            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry(), polls.none());
             case BackupRequest.NoteCut cut ->
                 Optional.ofNullable(NewestBackup.note(state, cut, context.env().micros()))
                         .ifPresent(decision.records::add);
@@ -355,7 +374,6 @@ public final class Roster implements Service<RosterRecord> {
 
     private Supplier<Answer> decideWithAnswer(Decision decision, Request request) {
         return switch (request) {
-            case RosterRequest.Order order -> decideOrder(decision, order);
             case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
             case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
             case RosterRequest.SwapBridgeNote swap -> constant(BridgeDesk.swap(decision, swap));
@@ -443,7 +461,7 @@ public final class Roster implements Service<RosterRecord> {
         if (link.peer().role() != Identity.Role.SERVER) {
             return;
         }
-        if (frame instanceof DistrictFrame || frame instanceof HoldFrame) {
+        if (frame instanceof DistrictFrame || frame instanceof HoldFrame || frame instanceof PollFrame) {
             link.send(new DistrictFrame.Noted());
         }
         if (frame instanceof RosterFrame.Watch watch) {
@@ -476,7 +494,10 @@ public final class Roster implements Service<RosterRecord> {
         } else if (frame instanceof DistrictFrame.Stuck stuck && context.leading() && state.founded()) {
             decideAlone(decision -> balancer.callOff(decision, watchers.working(), stuck));
         } else if (frame instanceof HoldFrame.Ask ask && context.leading() && state.founded()) {
+            polls.heard(link.peerGroup(), ask);
             exchangeHolds(link, ask);
+        } else if (frame instanceof PollFrame.Word word) {
+            polls.heard(link.peerGroup(), word);
         } else if (frame instanceof HoldFrame.Locate question && context.leading() && state.founded()) {
             link.send(HoldDesk.locate(state, question));
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {

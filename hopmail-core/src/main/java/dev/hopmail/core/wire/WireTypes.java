@@ -20,6 +20,7 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.link.FailoverNews;
 import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.log.LogFrame;
@@ -55,6 +56,7 @@ public final class WireTypes implements Unions {
                                 RosterFrame.class,
                                 DistrictFrame.class,
                                 HoldFrame.class,
+                                PollFrame.class,
                                 RouteFrame.class,
                                 ParcelFrame.class,
                                 SegmentFrame.class,

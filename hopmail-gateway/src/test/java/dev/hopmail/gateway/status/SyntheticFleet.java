@@ -97,7 +97,8 @@ public final class SyntheticFleet {
                         host.draining(),
                         15 + random.nextInt(51),
                         0,
-                        0))
+                        0,
+                        false))
                 .toList();
         Histogram micros = new Histogram(2);
         micros.recordValueWithCount(10_000, (long) (10_000 * seconds));

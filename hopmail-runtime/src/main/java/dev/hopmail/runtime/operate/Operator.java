@@ -46,6 +46,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,6 +220,10 @@ public final class Operator {
 
     /** False only if the roster says that no host is assigned that device or reports it. */
     public boolean knowsDevice(String name) {
+        return Stream.of(name, HoldScope.fold(name)).distinct().anyMatch(this::knowsSpelling);
+    }
+
+    private boolean knowsSpelling(String name) {
         String before = name.substring(0, name.offsetByCodePoints(name.length(), -1));
         try {
             RosterAnswer.Devices page = (RosterAnswer.Devices) await(client.call(
@@ -356,7 +361,7 @@ public final class Operator {
             throw new HopmailException(
                     Problem.CONFLICT,
                     (progress.hosts() - progress.empty())
-                            + " of those hosts may still run agents; first drain them with: hopmail drain");
+                            + " of those hosts may still run agents or have events to forward; first drain them with: hopmail drain");
         }
         if (progress.parked() > 0) {
             throw new HopmailException(

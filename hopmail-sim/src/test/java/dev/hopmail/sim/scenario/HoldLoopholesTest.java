@@ -379,7 +379,7 @@ class HoldLoopholesTest extends HeldGrid {
         assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.REFUSED);
     }
 
-    @KnownIssue
+    @Test
     void withoutTheRosterAnUnknownOutcomeDelaysNoNamesakeAtAnotherHost() {
         change(new RosterRequest.AssignDevices("host-1", List.of("tap"), false));
         change(new RosterRequest.UnassignDevices(List.of("tap")));
@@ -393,7 +393,7 @@ class HoldLoopholesTest extends HeldGrid {
         grid.await(grid.client.sender("ops/other").send("other", grid.script(turn -> turn.effect(close("host-2")))));
         grid.runSeconds(10);
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(grid.operated).containsExactly("close@host-2"));
+        assertThat(grid.operated).containsExactly("close@host-2");
     }
 
     @Test

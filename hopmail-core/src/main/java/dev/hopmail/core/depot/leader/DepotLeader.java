@@ -23,6 +23,7 @@ import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.effect.OffLimits;
 import dev.hopmail.core.depot.leader.effect.OpenAttempts;
 import dev.hopmail.core.depot.leader.hold.HoldKeeper;
+import dev.hopmail.core.depot.leader.hold.PollAnswers;
 import dev.hopmail.core.depot.leader.hold.UnknownOutcomeWatch;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.hop.HopWaits;
@@ -77,6 +78,7 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -367,6 +369,8 @@ public final class DepotLeader implements DepotEvents {
                 unknownOutcomes.adopt(answer.unknown());
                 joiningHosts.ceded(answer);
             }
+            case PollFrame.Question question ->
+                new PollAnswers(context, state, uplinks, unknownOutcomes).asked(question);
             case HoldFrame.Changed _ -> holds.ask();
             case HoldFrame.Book book -> holds.learn(book);
             case HoldFrame.Current word -> bookCheck.heard(word);

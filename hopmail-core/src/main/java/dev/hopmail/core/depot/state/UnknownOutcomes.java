@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.uplink.Action;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ public final class UnknownOutcomes {
 
     /** Those at any device of that name. */
     public Stream<UnknownOutcome> on(String device) {
-        return byDevice.getOrDefault(device, Map.of()).values().stream();
+        return byDevice.getOrDefault(HoldScope.fold(device), Map.of()).values().stream();
     }
 
     /** Whether it lacks that outcome, or one of its heirs. */
@@ -63,7 +64,8 @@ public final class UnknownOutcomes {
             UnknownOutcome before = remove(heard.id());
             UnknownOutcome outcome = before == null ? heard : before.alsoAt(heard.heirs());
             byId.put(outcome.id(), outcome);
-            byDevice.computeIfAbsent(outcome.device(), _ -> new TreeMap<>()).put(outcome.id(), outcome);
+            byDevice.computeIfAbsent(HoldScope.fold(outcome.device()), _ -> new TreeMap<>())
+                    .put(outcome.id(), outcome);
             footprint += outcome.footprint();
             additions++;
             events.outcomeUnknown(outcome);
@@ -75,7 +77,8 @@ public final class UnknownOutcomes {
         UnknownOutcome outcome = byId.remove(id);
         if (outcome != null) {
             byDevice.computeIfPresent(
-                    outcome.device(), (_, same) -> same.remove(id) != null && same.isEmpty() ? null : same);
+                    HoldScope.fold(outcome.device()),
+                    (_, same) -> same.remove(id) != null && same.isEmpty() ? null : same);
             footprint -= outcome.footprint();
         }
         return outcome;

@@ -26,7 +26,7 @@ public sealed interface DistrictFrame extends Frame {
      *
      * @param emptied all the host's agents have landed, too
      * @param holds those that cover the host, which the new depot commits before it serves it
-     * @param unknown likewise, the unknown outcomes at its devices
+     * @param unknown likewise, the unknown outcomes at its devices and behind shared connectors
      */
     @Tag(192)
     record Ceded(

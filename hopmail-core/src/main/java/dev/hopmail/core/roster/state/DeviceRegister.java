@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster.state;
 
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -17,6 +19,10 @@ import java.util.stream.Stream;
 public final class DeviceRegister {
     private final NavigableMap<String, String> hosts = new TreeMap<>();
     private final Map<String, Integer> counts = new HashMap<>();
+
+    /** By folded name, the devices that are spelt in another way. */
+    private final Map<String, Set<String>> spellings = new HashMap<>();
+
     private boolean opened;
     private long footprint;
 
@@ -26,12 +32,40 @@ public final class DeviceRegister {
 
     /** Each order brings its own copy of the host's name, and may be for one device. */
     private static long footprintOf(String device, String host) {
-        return host.isEmpty() ? 0 : Footprint.ITEM / 2 + Footprint.ofTexts(device, host);
+        long spelling = HoldScope.fold(device).equals(device) ? 0 : Footprint.ENTRY + Footprint.ofTexts(device);
+        return host.isEmpty() ? 0 : Footprint.ITEM / 2 + Footprint.ofTexts(device, host) + spelling;
     }
 
     /** Empty if it is not assigned. */
     public String hostOf(String device) {
         return hosts.getOrDefault(device, "");
+    }
+
+    /** The devices that a hold on that name would cover. */
+    public Stream<String> spellingsOf(String device) {
+        String folded = HoldScope.fold(device);
+        return Stream.concat(Stream.of(folded), spellings.getOrDefault(folded, Set.of()).stream())
+                .filter(hosts::containsKey);
+    }
+
+    public Stream<String> hostsOfAnySpelling(String device) {
+        return spellingsOf(device).map(this::hostOf);
+    }
+
+    /** It reads the whole register. */
+    public Stream<String> devicesOf(String host) {
+        return hosts.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(host))
+                .map(Map.Entry::getKey);
+    }
+
+    private void index(String device, boolean assigned) {
+        String folded = HoldScope.fold(device);
+        if (assigned && !folded.equals(device)) {
+            spellings.computeIfAbsent(folded, _ -> new TreeSet<>()).add(device);
+        } else if (!assigned) {
+            spellings.computeIfPresent(folded, (_, names) -> names.remove(device) && names.isEmpty() ? null : names);
+        }
     }
 
     public NavigableSet<String> devices() {
@@ -55,6 +89,7 @@ public final class DeviceRegister {
         for (String device : assigned.devices()) {
             footprint += footprintOf(device, assigned.host()) - footprintOf(device, hostOf(device));
             counts.computeIfPresent(hostOf(device), (_, count) -> count == 1 ? null : count - 1);
+            index(device, !assigned.host().isEmpty());
             if (assigned.host().isEmpty()) {
                 hosts.remove(device);
             } else {
@@ -70,7 +105,12 @@ public final class DeviceRegister {
         Set<String> entries = Set.copyOf(revoked);
         Predicate<String> gone = host -> entries.contains(RosterState.revocationOfHost(host));
         if (!entries.isEmpty() && counts.keySet().removeIf(gone)) {
-            hosts.forEach((device, host) -> footprint -= gone.test(host) ? footprintOf(device, host) : 0);
+            hosts.forEach((device, host) -> {
+                if (gone.test(host)) {
+                    footprint -= footprintOf(device, host);
+                    index(device, false);
+                }
+            });
             hosts.values().removeIf(gone);
         }
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.hold;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -90,19 +91,19 @@ public final class UnknownOutcomeWatch implements Reviewer {
 
     /** Whether its device may have gone to a host that it does not list. */
     public boolean mayHaveMoved(UnknownOutcome outcome) {
-        return hostHasLostDevices(outcome)
+        return hostHasLostDevice(outcome)
                 && !(located.contains(outcome.id())
                         && mapVersion == context.topology().map().version());
     }
 
-    private boolean hostHasLostDevices(UnknownOutcome outcome) {
+    private boolean hostHasLostDevice(UnknownOutcome outcome) {
         ClusterMap.Host host = context.topology().host(outcome.host());
-        return !outcome.host().isEmpty() && (host == null || host.rewired() != 0);
+        return !outcome.host().isEmpty() && (host == null || DeviceMask.mayHave(host.lostDevices(), outcome.device()));
     }
 
     /** Also in each round, since no map tells of a device that is assigned after a time with no host. */
     private void locate(UnknownOutcome outcome) {
-        if (hostHasLostDevices(outcome)) {
+        if (hostHasLostDevice(outcome)) {
             unlocated.add(outcome);
         }
     }

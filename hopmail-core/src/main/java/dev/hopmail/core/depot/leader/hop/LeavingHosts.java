@@ -295,7 +295,7 @@ public final class LeavingHosts {
                             state.holds.book.active().at(host.region(), host.name()),
                             state.unknownOutcomes
                                     .after("")
-                                    .filter(outcome -> outcome.isAt(host.name()))
+                                    .filter(outcome -> outcome.host().isEmpty() || outcome.isAt(host.name()))
                                     .toList()));
         }
     }

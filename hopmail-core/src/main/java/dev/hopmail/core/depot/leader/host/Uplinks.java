@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ public final class Uplinks {
         public long timersHeldMicros;
         public long codeLateSeconds;
         private long eventsLost;
+        private long spooling;
         private String unreachable = "";
 
         /** How many of its beats in a row have said that its clock is unchecked. */
@@ -102,6 +104,11 @@ public final class Uplinks {
             this.host = host;
             this.link = link;
             this.boot = boot;
+        }
+
+        /** Whether events wait in its host's spool. A full line may delay beats, so an open link will do. */
+        public boolean isSpooling() {
+            return open && spooling != 0;
         }
 
         /** Whether a follower should answer the beat just heard. */
@@ -449,6 +456,13 @@ public final class Uplinks {
 
     List<Uplink> heard() {
         return byHost.values().stream().filter(Uplink::isHeard).toList();
+    }
+
+    /** By host, the mask of the devices whose events wait in its spool. */
+    public Map<String, Long> spools() {
+        Map<String, Long> spools = new TreeMap<>();
+        byHost.values().stream().filter(Uplink::isSpooling).forEach(uplink -> spools.put(uplink.host, uplink.spooling));
+        return spools;
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {

@@ -219,8 +219,14 @@ public final class Census {
             long correction = session.uplink == null ? 0 : session.uplink.turnOffsetMicros - offset;
             int parked = session.shunned() || host.draining() ? Parking.countAt(session) : 0;
             int others = session.agents.size() - parked;
-            described.add(
-                    new DepotStatus.HostStatus(host.name(), session.up(), session.drainKnown, others, parked, offset));
+            described.add(new DepotStatus.HostStatus(
+                    host.name(),
+                    session.up(),
+                    session.drainKnown,
+                    others,
+                    parked,
+                    offset,
+                    session.uplink != null && session.uplink.isSpooling()));
             if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
                         "parked",

@@ -1,0 +1,127 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Effect;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.PollFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.state.RosterState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+/** A device's holds and unknown outcomes follow it, or the order that would leave them behind is refused. */
+class DeviceHistoryTest extends HeldGrid {
+    private void give(RosterRequest order) {
+        grid.await(grid.client.call(ClusterMap.ROSTER, order));
+    }
+
+    private void assign(String host, String device) {
+        give(new RosterRequest.AssignDevices(host, List.of(device), true));
+    }
+
+    private void loseAnAnswerAtHost1(String device) {
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(new TimeoutException());
+        order(turn -> turn.effect(Effect.at("host-1", UNIT, device, "open")));
+    }
+
+    /** Has an agent there close the tie at once. */
+    private void assertBlockedAt(String host, Runnable first) {
+        grid.await(grid.client.create("other", "Crew", host, null));
+        grid.runSeconds(3);
+        first.run();
+        grid.outcomes.clear();
+        grid.await(grid.client.sender("ops/other").send("other", grid.script(turn -> turn.effect(close(host)))));
+        grid.runSeconds(3);
+        assertThat(grid.outcomes)
+                .singleElement()
+                .matches(outcome -> outcome.detail().contains("unknown outcome"));
+    }
+
+    @Test
+    void anUnknownOutcomeFollowsAFirstAssignmentAtOnce() {
+        loseAnAnswerAtHost1("tie");
+        var _ = drop(frame -> frame instanceof HoldFrame.Unknown);
+
+        assertBlockedAt(farHost(), () -> assign(farHost(), "tie"));
+    }
+
+    @Test
+    void soItDoesAfterATimeWithNoHostAndInAnotherSpelling() {
+        assign("host-1", "tie");
+        loseAnAnswerAtHost1("TIE");
+        give(new RosterRequest.UnassignDevices(List.of("tie")));
+
+        assertBlockedAt("host-2", () -> assign("host-2", "tie"));
+    }
+
+    @Test
+    void aSecondSpellingGoesToNoOtherHost() {
+        assign("host-1", "tie");
+
+        assertThatThrownBy(() -> assign("host-2", "Tie")).hasMessageContaining("another spelling of tie");
+    }
+
+    @Test
+    void aHoldThatOnlyADepotHasKeepsItsDevice() {
+        assign("host-1", "tie");
+        var _ = drop(frame -> frame instanceof HoldFrame);
+        grid.await(grid.client.call(
+                depotOf("host-1"), new HoldRequest.Place("key", HoldScope.ofHost("host-1"), "Ana", "permit")));
+
+        assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("only while host-1 has it");
+    }
+
+    @Test
+    void aSilentDepotKeepsItsDevicesUntilTheyAreHeldByName() {
+        assign("host-1", "tie");
+        var _ = drop(frame -> frame instanceof PollFrame);
+
+        assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("does not answer");
+        hold(TIE);
+        assign(farHost(), "tie");
+    }
+
+    @Test
+    void aHostJoinsAnotherRegionsDepotOnlyWhileOneOfItsOwnAnswers() {
+        String region = grid.cluster.topology().regionOfHost("host-1");
+        var added =
+                new RosterRequest.AddHosts(List.of(new ClusterMap.Host("new", region, "machine-new", 0, false)), true);
+        Runnable mend = drop(frame -> frame instanceof PollFrame);
+
+        assertThatThrownBy(() -> give(added)).hasMessageContaining("no depot of region");
+        mend.run();
+        give(added);
+    }
+
+    @Test
+    void aHoldOnARemovedHostStillGuardsItsDevices() {
+        assign("host-2", "tie");
+        hold(HoldScope.ofHost("host-2"));
+        give(new RosterRequest.Drain(List.of("host-2"), true));
+        give(new RosterRequest.RemoveHosts(List.of("host-2")));
+
+        assertThatThrownBy(() -> assign("host-1", "tie")).hasMessageContaining("has been removed");
+        hold(TIE);
+        assign("host-1", "tie");
+    }
+
+    @Test
+    void aRegionsHoldStopsARemovalAndOutlastsARevocation() {
+        assign("host-2", "tie");
+        hold(HoldScope.ofRegion(grid.cluster.topology().regionOfHost("host-2")));
+        give(new RosterRequest.Drain(List.of("host-2"), true));
+
+        assertThatThrownBy(() -> give(new RosterRequest.RemoveHosts(List.of("host-2"))))
+                .hasMessageContaining("by its name first");
+        give(new RosterRequest.Revoke(RosterState.revocationOfHost("host-2")));
+        assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("has been removed");
+    }
+}
