@@ -9,18 +9,43 @@ public interface Spool {
     /**
      * Completes once the event is numbered and synced, so that the device may forget it. It fails with an {@link
      * java.io.IOException} if the spool is full or cannot be written, and the agent then gets an {@link EventGap}. It fails with an
-     * {@link IllegalStateException} if the host stops first, and then the device should keep the event.
+     * {@link IllegalStateException} if the host stops first or could not even report the loss, and then the
+     * device should keep the event.
      *
      * @param time the device's own, or null for the host's
      */
     CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event);
 
     /**
-     * The same, but an event that equals one of that agent's last 1,024 in time and content is taken for a repeat, and left out.
-     * A device repeats events whose acknowledgment it has not had, as when its host crashes.
+     * The same, for an event that no other equals in time and content. If it equals one of that agent's last 1,024, it is a
+     * repeat, and left out. A device repeats events whose acknowledgment it has not had, as when its host crashes.
      */
     CompletableFuture<Void> appendOnce(String agent, Instant time, Object event);
 
     /** The same spool, whose events create their agents with that type. That needs a grant. */
     Spool creating(String type);
+
+    /**
+     * For a device whose events can be equal, or have no time. Call it for each new connection to the device.
+     *
+     * @param mostRepeats how many unacknowledged events the device may send again. From 1,024 to 16,384 are looked for
+     */
+    default Connection connection(int mostRepeats) {
+        throw new UnsupportedOperationException("this spool knows no connections");
+    }
+
+    /** One connection to a device, which may begin by repeating the end of what it sent before, in order. */
+    interface Connection {
+        /**
+         * As {@link Spool#append}, but such repeats are left out. Where a repeat and a new event cannot be told apart, the agent gets
+         * an {@link EventGap} in its place. Do not wait for one future before you hand in the next event.
+         */
+        CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event);
+
+        /** As {@link Spool#append}, for an {@link EventGap} that stands for an event which the connector cannot read. */
+        CompletableFuture<Void> missed(String agent, String cause);
+
+        /** Says that the device will repeat nothing from before the last call of this. Then fewer events without a time are in doubt. */
+        void stillUp();
+    }
 }

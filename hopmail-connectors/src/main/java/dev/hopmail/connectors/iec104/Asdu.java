@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ record Asdu(int type, int cause, boolean negative, boolean test, int commonAddre
     static final int UNKNOWN_COMMON_ADDRESS = 46;
     static final int UNKNOWN_OBJECT = 47;
 
+    /** The standard's types from there on, up to the private ones, report no point. */
+    private static final int FIRST_COMMAND = 45;
+
+    private static final int FIRST_PRIVATE = 128;
     private static final int HEADER_BYTES = 6;
     private static final int ADDRESS_BYTES = 3;
 
@@ -95,6 +100,32 @@ record Asdu(int type, int cause, boolean negative, boolean test, int commonAddre
             in.readBytes(items.getLast().element());
         }
         return new Asdu(type, cause & 0x3F, (cause & 0x40) != 0, (cause & 0x80) != 0, commonAddress, items);
+    }
+
+    /** Those of which a message that {@link #decode} refuses reports, or null if it is too malformed to tell. */
+    static @Nullable List<Integer> reportedAddresses(byte[] bytes, int commonAddress) {
+        if (bytes.length < HEADER_BYTES) {
+            return null;
+        }
+        ByteBuf in = Unpooled.wrappedBuffer(bytes);
+        int type = in.getUnsignedByte(0);
+        int count = in.getByte(1) & 0x7F;
+        boolean sequence = in.getByte(1) < 0;
+        if ((type >= FIRST_COMMAND && type < FIRST_PRIVATE) || in.getUnsignedShortLE(4) != commonAddress) {
+            return List.of();
+        }
+        int objectBytes = bytes.length - HEADER_BYTES;
+        if (count == 0
+                || ReportType.of(type) != null
+                || objectBytes < (sequence ? 1 : count) * ADDRESS_BYTES
+                || (!sequence && objectBytes % count != 0)) {
+            return null;
+        }
+        return IntStream.range(0, count)
+                .mapToObj(i -> sequence
+                        ? in.getUnsignedMediumLE(HEADER_BYTES) + i
+                        : in.getUnsignedMediumLE(HEADER_BYTES + i * objectBytes / count))
+                .toList();
     }
 
     private static int elementBytes(int type) {

@@ -118,7 +118,7 @@ public final class Iec104 implements Connector {
         private final EventLoop loop = new MultiThreadIoEventLoopGroup(
                         1, new DefaultThreadFactory("iec104", true), NioIoHandler.newFactory())
                 .next();
-        private final Spool spool;
+        private final Events events;
         private final Inlet inlet;
         private final Queue<Operation> operations = new ArrayDeque<>();
         private @Nullable Master master;
@@ -133,7 +133,7 @@ public final class Iec104 implements Connector {
 
         Line(Spool spool, Inlet inlet) {
             this.inlet = inlet;
-            this.spool = spool;
+            events = new Events(station, spool);
             loop.execute(this::dial);
             var _ = loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
@@ -173,7 +173,7 @@ public final class Iec104 implements Connector {
             if (tls != null && target.tls() != null) {
                 channel.pipeline().addLast(target.tls().newHandler(channel.alloc(), tls.serverName(), station.port()));
             }
-            Master next = new Master(station, spool, operations, this::lost);
+            Master next = new Master(station, events, operations, this::lost);
             Session opening = Session.attach(channel, station.timers(), true, next);
             master = next;
             session = opening;

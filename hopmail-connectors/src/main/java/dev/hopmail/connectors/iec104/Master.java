@@ -1,7 +1,7 @@
 package dev.hopmail.connectors.iec104;
 
 import dev.hopmail.api.PointValue;
-import dev.hopmail.api.Spool;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 final class Master implements Session.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Master.class);
     private static final int MOST_COMPLAINTS = 20;
+    /** Commands wait during an interrogation, so a stream of unreadable messages must not keep one running. */
+    private static final long REFRESH_PAUSE_NANOS = 5_000_000_000L;
 
     private enum Interrogation {
         DUE,
@@ -23,6 +25,7 @@ final class Master implements Session.Listener {
     }
 
     private final Station station;
+    private final Events events;
     private final Reports reports;
     private final Queue<Operation> operations;
     private final Consumer<String> onEnded;
@@ -31,11 +34,14 @@ final class Master implements Session.Listener {
     private Interrogation interrogation = Interrogation.DUE;
     /** When the interrogation last showed progress. */
     private long progressNanos;
+    /** Whether a point has changed, by a message that could not be read, since the last interrogation. */
+    private boolean outOfDate;
 
     /** It takes {@code operations} from their queue as they end. */
-    Master(Station station, Spool spool, Queue<Operation> operations, Consumer<String> onEnded) {
+    Master(Station station, Events events, Queue<Operation> operations, Consumer<String> onEnded) {
         this.station = station;
-        this.reports = new Reports(station, spool);
+        this.events = events;
+        this.reports = new Reports(station, events);
         this.operations = operations;
         this.onEnded = onEnded;
     }
@@ -56,8 +62,14 @@ final class Master implements Session.Listener {
     @Override
     public void started(Session begun) {
         session = begun;
+        events.connected();
         LOG.info("Connected to {}", station.name());
         proceed();
+    }
+
+    @Override
+    public void heard() {
+        events.heard(ready());
     }
 
     @Override
@@ -71,9 +83,7 @@ final class Master implements Session.Listener {
         try {
             asdu = Asdu.decode(bytes);
         } catch (IllegalArgumentException e) {
-            // To hang up would only make the station send it again, for ever.
-            complain("sent " + e.getMessage() + ". It is passed over");
-            return Session.KEPT;
+            return unreadable(bytes, "sent " + e.getMessage());
         }
         CompletableFuture<?> kept = Session.KEPT;
         ReportType report = ReportType.of(asdu.type());
@@ -96,6 +106,14 @@ final class Master implements Session.Listener {
         }
         proceed();
         return kept;
+    }
+
+    /** To hang up would only make the station send it again, for ever. So a gap takes its place. */
+    private CompletableFuture<?> unreadable(byte[] bytes, String complaint) {
+        Collection<Station.Point> points = reports.pointsIn(bytes);
+        complain(complaint + (points.isEmpty() ? ". It is passed over" : ". Its points' agents get a gap"));
+        outOfDate |= !points.isEmpty() && interrogation == Interrogation.OVER;
+        return events.missed(points, "the station " + complaint);
     }
 
     private void interrogationAnswered(Asdu answer) {
@@ -124,6 +142,7 @@ final class Master implements Session.Listener {
         }
         if (interrogation == Interrogation.DUE && live.canSend()) {
             interrogation = Interrogation.RUNNING;
+            outOfDate = false;
             progressNanos = System.nanoTime();
             live.send(Asdu.of(
                     Asdu.INTERROGATION, Asdu.ACTIVATION, station.commonAddress(), 0, new byte[] {Asdu.WHOLE_STATION}));
@@ -148,6 +167,8 @@ final class Master implements Session.Listener {
                 && System.nanoTime() - progressNanos > station.timers().t1().toNanos()) {
             complain("did not finish the interrogation");
             interrogation = Interrogation.OVER;
+        } else if (outOfDate && ready() && current == null && System.nanoTime() - progressNanos > REFRESH_PAUSE_NANOS) {
+            interrogation = Interrogation.DUE;
         }
         proceed();
     }

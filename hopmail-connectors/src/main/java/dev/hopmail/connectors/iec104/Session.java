@@ -30,6 +30,9 @@ final class Session extends SimpleChannelInboundHandler<Apdu> {
         /** The frame is acknowledged once that future completes. If it fails, the connection ends. */
         CompletableFuture<?> received(byte[] asdu);
 
+        /** Any frame has come. */
+        default void heard() {}
+
         /** The peer has acknowledged that many more frames. */
         void acknowledged(int frames);
 
@@ -133,6 +136,7 @@ final class Session extends SimpleChannelInboundHandler<Apdu> {
             abort("it does not read what it is sent");
             return;
         }
+        listener.heard();
         switch (frame) {
             case Apdu.Information numbered -> take(numbered);
             case Apdu.Supervisory(int received) -> acknowledgedUpTo(received);

@@ -31,8 +31,11 @@ final class Bench implements Connector.Inlet, Spool, AutoCloseable {
     final Connector connector;
     final BlockingQueue<PointValue> events = new LinkedBlockingQueue<>();
     final BlockingQueue<Boolean> reachable = new LinkedBlockingQueue<>();
-    /** Those that were given to {@link #appendOnce}. */
+    /** Those that were given to a {@link #connection}. */
     final List<Object> unique = new CopyOnWriteArrayList<>();
+
+    /** The causes of gaps. */
+    final BlockingQueue<String> gaps = new LinkedBlockingQueue<>();
 
     volatile CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
 
@@ -129,8 +132,27 @@ final class Bench implements Connector.Inlet, Spool, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> appendOnce(String agent, Instant time, Object event) {
-        unique.add(event);
-        return append(agent, time, event);
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Connection connection(int mostRepeats) {
+        return new Connection() {
+            @Override
+            public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
+                unique.add(event);
+                return Bench.this.append(agent, time, event);
+            }
+
+            @Override
+            public CompletableFuture<Void> missed(String agent, String cause) {
+                gaps.add(cause);
+                return synced;
+            }
+
+            @Override
+            public void stillUp() {}
+        };
     }
 
     @Override

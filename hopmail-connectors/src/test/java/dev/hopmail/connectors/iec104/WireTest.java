@@ -199,10 +199,38 @@ final class WireTest {
         try (Script station = new Script("")) {
             station.say("1f010b00 0100 e90300 01 0000000001 0114");
             station.say(answer("open-in-2020"));
-            PointValue change = station.bench.nextChange();
-            station.bench.nextChange();
+            station.say("01010300 0100 d10700 01");
 
-            assertThat(station.bench.unique).containsExactly(change, change);
+            assertThat(station.bench.nextChange().point()).isEqualTo("s1");
+            assertThat(station.bench.nextChange().point()).isEqualTo("trip");
+        }
+    }
+
+    @Test
+    void changesThatComeWithoutATimeAndThenWithOneAreOneEventEach() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say("01010300 0100 d10700 01");
+            station.say("01010300 0100 d10700 00");
+            station.say("1e010300 0100 d10700 01 0000000001 0114");
+            station.say("1e010300 0100 d10700 00 0100000001 0114");
+            station.say("1e010300 0100 d10700 01 0200000001 0114");
+
+            assertThat(station.bench.nextChange().on()).isTrue();
+            assertThat(station.bench.nextChange().off()).isTrue();
+            assertThat(station.bench.nextChange().time()).isEqualTo("2020-01-01T00:00:00.002Z");
+        }
+    }
+
+    @Test
+    void aReportThatCannotBeReadIsAGapIfItMayBeOfAKnownPoint() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say("04010300 0100 630000 01 000000");
+            station.say("67010700 0100 000000 00000000010114");
+            station.say("02020300 0100 630000 01 000000 d10700 01 000000");
+            station.say("0102");
+
+            assertThat(station.bench.gaps.take()).contains("type 2,");
+            assertThat(station.bench.gaps.take()).contains("only 2 bytes");
         }
     }
 

@@ -13,6 +13,7 @@ import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.source.Epoch;
+import dev.hopmail.core.source.Sighting;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.time.Duration;
@@ -209,7 +210,12 @@ public final class SourceWriters {
 
         /** Sends a record that may be saved only once that position has been. The future gives any receipt, and never fails. */
         public CompletableFuture<Receipt> sendAfter(long after, SourceRecord record) {
-            return prepare(after, record, patience != null, one -> enqueue(List.of(one)));
+            return prepare(after, record, null, patience != null, one -> enqueue(List.of(one)));
+        }
+
+        /** As {@link #sendAfter}, for a spool's record. */
+        public CompletableFuture<Receipt> sendSpooled(SourceRecord record, @Nullable Sighting sighting) {
+            return prepare(SourceMark.NONE, record, sighting, true, one -> enqueue(List.of(one)));
         }
 
         /** Sends them all in one step, so that they share calls. It never waits for room. */
@@ -217,7 +223,7 @@ public final class SourceWriters {
             List<Prepared> all = new ArrayList<>();
             try {
                 return records.stream()
-                        .map(each -> prepare(each.after(), each.record(), false, all::add))
+                        .map(each -> prepare(each.after(), each.record(), null, false, all::add))
                         .toList();
             } finally {
                 enqueue(all);
@@ -225,10 +231,14 @@ public final class SourceWriters {
         }
 
         private CompletableFuture<Receipt> prepare(
-                long after, SourceRecord record, boolean waitsForRoom, Consumer<Prepared> taker) {
+                long after,
+                SourceRecord record,
+                @Nullable Sighting sighting,
+                boolean waitsForRoom,
+                Consumer<Prepared> taker) {
             SourceLetter letter;
             try {
-                letter = letterOf(record);
+                letter = letterOf(record).with(sighting);
             } catch (IllegalArgumentException e) {
                 Receipt invalid = new Receipt(
                         Receipt.Status.REFUSED, record.position(), Problem.INVALID, String.valueOf(e.getMessage()));

@@ -16,15 +16,18 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.spool.EventSpool;
 import dev.hopmail.core.spool.SpoolDisk;
+import dev.hopmail.core.spool.SpoolHost;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +46,8 @@ final class Inlets {
     private static final long MOST_WAITING_BYTES = 16 << 20;
     private static final long MOST_BACKLOG_BYTES = 256 << 10;
     private static final long PATIENCE_NANOS = 2_000_000_000;
-    /** For a line of 80 kbit/s. */
-    private static final long PATIENCE_NANOS_A_BYTE = 100_000;
+    /** For a line of 32 kbit/s. */
+    private static final long PATIENCE_NANOS_A_BYTE = 250_000;
 
     private static final long WARNING_GAP_NANOS = 10_000_000_000L;
     private static final int WARNINGS_A_GAP = 100;
@@ -75,11 +79,29 @@ final class Inlets {
     private volatile boolean stopping;
 
     Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk) {
+        LongSupplier clock = env::micros;
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
         this.sources = new SourceWriters(env, this::carry, MOST_WAITING_BYTES, this::handOver, this::report);
-        this.spool = new EventSpool(env, disk, host + "/spool/", this::carry, this::handOver, this::warn);
+        SpoolHost forSpool = new SpoolHost() {
+            @Override
+            public CompletableFuture<Answer> carry(String agent, AgentRequest.Ingest ingest) {
+                boolean known = uplink == null || Feature.EVENT_TAILS.existsAt(uplink.level());
+                return Inlets.this.carry(agent, known ? ingest : withoutSightings(ingest));
+            }
+
+            @Override
+            public long micros() {
+                return clock.getAsLong();
+            }
+
+            @Override
+            public OptionalLong backlogBytes() {
+                return uplink == null ? OptionalLong.empty() : OptionalLong.of(uplink.backlogBytes());
+            }
+        };
+        this.spool = new EventSpool(env, disk, host + "/spool/", forSpool, this::handOver, this::warn);
     }
 
     /** Before any session, so that a host that is cut off listens to its devices. */
@@ -135,6 +157,18 @@ final class Inlets {
     /** Names a few of the devices that their connectors cannot reach. It is empty if there is none. */
     String unreachable() {
         return unreachable.isEmpty() ? "" : Names.summary(List.copyOf(unreachable));
+    }
+
+    private static AgentRequest.Ingest withoutSightings(AgentRequest.Ingest ingest) {
+        return new AgentRequest.Ingest(
+                ingest.source(),
+                ingest.era(),
+                ingest.after(),
+                ingest.createAs(),
+                ingest.byAdmin(),
+                ingest.letters().stream().map(letter -> letter.with(null)).toList(),
+                ingest.byHost(),
+                ingest.declared());
     }
 
     private synchronized boolean handOver(Runnable task) {

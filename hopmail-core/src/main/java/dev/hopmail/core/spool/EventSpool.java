@@ -7,14 +7,17 @@ import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.spool.SpoolQueue.Offer;
 import dev.hopmail.core.spool.SpooledEvent.Kind;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -28,6 +31,7 @@ public final class EventSpool {
     static final String SUFFIX = "/spool";
 
     private static final int MOST_EVENT_BYTES = 64 << 10;
+    private static final int MOST_REPEATS = 16_384;
     private static final int MOST_QUEUES = 4_096;
     private static final long MOST_UNSYNCED_BYTES = 16 << 20;
     private static final int OFFER_BYTES = 256;
@@ -36,7 +40,9 @@ public final class EventSpool {
     private final SpoolContext context;
     private final Predicate<Runnable> handOver;
     private final SourceWriters sources;
-    private final Map<String, SpoolQueue> queues = new TreeMap<>();
+    /** The one that had an event longest ago is first. */
+    private final SequencedMap<String, SpoolQueue> queues = new LinkedHashMap<>();
+
     private final Map<Long, Offer> unsynced = new LinkedHashMap<>();
     /** Offers wait here while the folder is first listed. */
     private @Nullable List<Offer> early = new ArrayList<>();
@@ -49,7 +55,7 @@ public final class EventSpool {
     /**
      * Makes a spool, which does nothing until it is started.
      *
-     * @param sourcePrefix what the carrier expects before a device's name
+     * @param sourcePrefix what the host expects before a device's name
      * @param handOver runs a task on the host's thread, or says that the host has ended
      * @param warnings takes a subject and a text, and bounds their rate
      */
@@ -57,12 +63,12 @@ public final class EventSpool {
             Env env,
             SpoolDisk disk,
             String sourcePrefix,
-            SourceWriters.Carrier carrier,
+            SpoolHost host,
             Predicate<Runnable> handOver,
             BiConsumer<String, String> warnings) {
         this.handOver = handOver;
         // The forwarders bound what they hand in.
-        sources = new SourceWriters(env, new PacedCarrier(env, carrier), Long.MAX_VALUE, handOver, (_, _, _) -> {});
+        sources = new SourceWriters(env, new PacedCarrier(env, host), Long.MAX_VALUE, handOver, (_, _, _) -> {});
         context = new SpoolContext(
                 env,
                 task -> {
@@ -73,8 +79,11 @@ public final class EventSpool {
                     });
                 },
                 disk,
+                host,
                 new SpoolContext.Usage(),
+                new HeapRoom(),
                 device -> sources.open(sourcePrefix + device + SUFFIX, 0),
+                name -> sources.withdraw(sourcePrefix + name.device() + SUFFIX, 0, name.agent()),
                 warnings);
     }
 
@@ -101,7 +110,8 @@ public final class EventSpool {
                     .filter(note -> !QueueNote.saysAllIsForwarded(note.getValue()))
                     .forEach(note -> byQueue.putIfAbsent(note.getKey(), Map.of()));
             byQueue.keySet().forEach(id -> queues.computeIfAbsent(id, _ -> new SpoolQueue(id, context)));
-            queues.forEach((id, queue) -> queue.load(byQueue.getOrDefault(id, Map.of()), notes.get(id)));
+            queues.forEach((id, queue) ->
+                    queue.load(byQueue.getOrDefault(id, Map.of()), notes.get(id), notes.get(id + QueueNote.NEXT)));
         }
         List<Offer> waited = early;
         early = null;
@@ -126,6 +136,25 @@ public final class EventSpool {
     /** How many events were lost, of which their agents have no word in the spool yet. */
     public long lost() {
         return context.usage().lost;
+    }
+
+    /** The devices of which it may have an event or a gap that is not settled. */
+    public Set<String> waitingDevices() {
+        Set<String> devices = new TreeSet<>();
+        for (SpoolQueue queue : queues.values()) {
+            QueueName name = queue.name();
+            if (name != null && queue.holdsAny()) {
+                devices.add(name.device());
+            }
+        }
+        return devices;
+    }
+
+    /** Whether it has read enough of its folder for {@link #waitingDevices} to name them all. */
+    public boolean knowsItsDevices() {
+        return early == null
+                && unreadable == null
+                && queues.values().stream().noneMatch(queue -> queue.name() == null && queue.holdsAny());
     }
 
     private void offer(Offer offer) {
@@ -154,19 +183,18 @@ public final class EventSpool {
     private void route(Offer offer) {
         String id = offer.event().name().id();
         SpoolQueue queue = queues.get(id);
-        if (queue == null && queues.size() >= MOST_QUEUES) {
-            String text = "a spool serves at most " + MOST_QUEUES + " pairs of a device and an agent";
-            context.warn("queues", "Events are being lost, because " + text);
-            context.usage().lost++;
-            offer.synced().completeExceptionally(new IOException(text));
+        if (queue == null && !makeRoomForQueue()) {
+            String text = "a spool holds events for at most " + MOST_QUEUES + " pairs of a device and an agent";
+            context.warn("queues", "Events are refused, because " + text);
+            offer.synced().completeExceptionally(new IllegalStateException(text));
             return;
         } else if (queue == null) {
             queue = new SpoolQueue(id, context);
-            queues.put(id, queue);
             if (unreadable == null) {
-                queue.load(Map.of(), null);
+                queue.load(Map.of(), null, null);
             }
         }
+        queues.putLast(id, queue);
         if (unreadable != null) {
             queue.lose(offer, unreadable);
         } else if (unsyncedBytes > MOST_UNSYNCED_BYTES) {
@@ -174,6 +202,15 @@ public final class EventSpool {
         } else {
             queue.add(offer);
         }
+    }
+
+    private boolean makeRoomForQueue() {
+        for (Iterator<SpoolQueue> each = queues.values().iterator(); queues.size() >= MOST_QUEUES && each.hasNext(); ) {
+            if (each.next().giveBack()) {
+                each.remove();
+            }
+        }
+        return queues.size() < MOST_QUEUES;
     }
 
     private static IllegalStateException stopped() {
@@ -198,12 +235,12 @@ public final class EventSpool {
 
         @Override
         public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
-            return hand(Kind.EVENT, agent, time, event);
+            return hand(recordOf(Kind.EVENT, agent, time, event), null);
         }
 
         @Override
         public CompletableFuture<Void> appendOnce(String agent, Instant time, Object event) {
-            return hand(Kind.UNIQUE_EVENT, agent, time, event);
+            return hand(recordOf(Kind.UNIQUE_EVENT, agent, time, event), null);
         }
 
         @Override
@@ -211,7 +248,42 @@ public final class EventSpool {
             return new Handle(device, Limits.checkText("a type's", type));
         }
 
-        private CompletableFuture<Void> hand(Kind kind, String agent, @Nullable Instant time, Object event) {
+        @Override
+        public Connection connection(int mostRepeats) {
+            DeviceConnection line = new DeviceConnection(Math.min(mostRepeats, MOST_REPEATS));
+            return new Connection() {
+                @Override
+                public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
+                    return hand(
+                            recordOf(time == null ? Kind.UNTIMED_EVENT : Kind.TIMED_EVENT, agent, time, event), line);
+                }
+
+                @Override
+                public CompletableFuture<Void> missed(String agent, String cause) {
+                    return hand(
+                            SpooledEvent.notice(Kind.GAP, nameOf(agent), 0, cause, context.micros())
+                                    .creating(createAs),
+                            null);
+                }
+
+                @Override
+                public void stillUp() {
+                    context.thread()
+                            .execute(() -> queues.values().forEach(queue -> {
+                                QueueName name = queue.name();
+                                if (name != null && name.device().equals(device)) {
+                                    queue.heard(line);
+                                }
+                            }));
+                }
+            };
+        }
+
+        private QueueName nameOf(String agent) {
+            return new QueueName(device, Limits.checkName("an agent's", agent));
+        }
+
+        private SpooledEvent recordOf(Kind kind, String agent, @Nullable Instant time, Object event) {
             Payload given = Payload.of(event);
             if (given.bytes().length > MOST_EVENT_BYTES) {
                 throw new IllegalArgumentException(
@@ -219,15 +291,16 @@ public final class EventSpool {
             } else if (time != null && (time.isBefore(Instant.EPOCH) || time.isAfter(LATEST))) {
                 throw new IllegalArgumentException("an event's time must be from 1970 to 9999, not " + time);
             }
-            long micros = time == null
-                    ? Math.max(0, context.env().micros())
-                    : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
-            QueueName name = new QueueName(device, Limits.checkName("an agent's", agent));
+            long now = context.micros();
+            long micros = time == null ? now : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
             // The connector may use its array for the next event.
             Payload own =
                     Limits.checkSize(new Payload(given.kind(), given.bytes().clone()));
-            Offer offer =
-                    new Offer(new SpooledEvent(kind, 0, 0, micros, name, createAs, own), new CompletableFuture<>());
+            return new SpooledEvent(kind, 0, 0, micros, now, nameOf(agent), createAs, own);
+        }
+
+        private CompletableFuture<Void> hand(SpooledEvent record, @Nullable DeviceConnection line) {
+            Offer offer = new Offer(record, line, new CompletableFuture<>());
             return handOver.test(() -> offer(offer))
                     ? offer.synced().copy()
                     : CompletableFuture.failedFuture(stopped());

@@ -17,15 +17,18 @@ final class PacedCarrier implements SourceWriters.Carrier {
     // A call for an agent whose depot is down must not hold up the others for its whole timeout.
     private static final long MOST_HOLD_NANOS = 1_000_000_000;
 
+    /** For a line of 16 kbit/s. */
+    private static final long MOST_NANOS_A_BYTE = 500_000;
+
     private record Call(int bytes, CompletableFuture<Void> admitted) {}
 
     private final Env env;
-    private final SourceWriters.Carrier uplink;
+    private final SpoolHost uplink;
     private final Queue<Call> waiting = new ArrayDeque<>();
     private int bytesUnderWay;
     private boolean admitting;
 
-    PacedCarrier(Env env, SourceWriters.Carrier uplink) {
+    PacedCarrier(Env env, SpoolHost uplink) {
         this.env = env;
         this.uplink = uplink;
     }
@@ -39,12 +42,25 @@ final class PacedCarrier implements SourceWriters.Carrier {
                 bytesUnderWay -= call.bytes();
                 admit();
             });
-            env.schedule(MOST_HOLD_NANOS, () -> over.complete(null));
+            endOnceSent(over, env.nanos() + MOST_NANOS_A_BYTE * call.bytes());
             return uplink.carry(agent, ingest).whenComplete((_, _) -> over.complete(null));
         });
         waiting.add(call);
         admit();
         return answer;
+    }
+
+    /** A large call counts for as long as the line is busy with it. */
+    private void endOnceSent(CompletableFuture<Void> over, long latestNanos) {
+        env.schedule(MOST_HOLD_NANOS, () -> {
+            if (!over.isDone()
+                    && env.nanos() - latestNanos < 0
+                    && uplink.backlogBytes().orElse(0) > 0) {
+                endOnceSent(over, latestNanos);
+            } else {
+                over.complete(null);
+            }
+        });
     }
 
     private void admit() {

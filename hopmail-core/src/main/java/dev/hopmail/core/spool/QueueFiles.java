@@ -1,14 +1,12 @@
 package dev.hopmail.core.spool;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,37 +15,41 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one queue. {@code ID.NUMBER.events} are its segments, and {@code ID.head} has its name and the digests of its
- * latest unique events. {@code ID.whole} is deleted when an event is lost, which works on a full disk too. Its lines are the
+ * The files of one queue. {@code ID.NUMBER.events} are its segments, and {@code ID.head} is its
+ * {@link Head}. {@code ID.whole} is deleted when an event is lost, which works on a full disk too. Its lines are the
  * era, and the names of the oldest and the newest segment that must exist.
  */
 final class QueueFiles {
     static final Pattern FILE = Pattern.compile("([0-9a-f]{32})\\.(?:([0-9]{1,18})\\.events|head|whole)");
-    // A station's usual window holds 264 events, all of which it may repeat.
-    private static final int RECENT = 1_024;
+    /** The head is saved after so many segments, so that a start need read no more. */
+    private static final int SEGMENTS_A_HEAD = 4;
+    /** Where it was not, as under release 0.7.0. */
+    private static final int MOST_RECALLED = 256;
+
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
 
     /** {@code bytes} counts only what is synced. */
     static final class Segment {
+        final long number;
         final String file;
         long bytes;
 
-        Segment(String file, long bytes) {
+        Segment(long number, String file, long bytes) {
+            this.number = number;
             this.file = file;
             this.bytes = bytes;
         }
     }
 
-    private record Head(QueueName name, List<Long> digests) {}
-
     /** Oldest first. */
     final Deque<Segment> segments = new ArrayDeque<>();
 
+    final Repeats repeats = new Repeats();
+
     private final String id;
+    private final SpoolContext context;
     private final SpoolDisk disk;
     private final Executor thread;
-    /** Only of events that are synced, or a repeat could be left out for one that a crash has lost. */
-    private final SequencedSet<Long> recent = new LinkedHashSet<>();
 
     private @Nullable QueueName name;
     private long nextNumber;
@@ -58,13 +60,26 @@ final class QueueFiles {
     /** That in which its events were last forwarded, or empty. */
     private String era = "";
 
-    private boolean named;
-    private boolean recentSaved = true;
+    /** The type with which its latest event would create the agent, or empty. */
+    private String createAs = "";
+    /** That which follows the last record that an earlier process left. */
+    private @Nullable Counter afterFound;
 
-    QueueFiles(String id, SpoolDisk disk, Executor thread) {
+    private boolean readFailed;
+    /** Whether the disk is known to have a head. */
+    private boolean headExists;
+    /** Whether the head lacks nothing, or is being saved. */
+    private boolean headCurrent;
+
+    private long headSegment;
+    /** Segments that it has forgotten, and that may still be on the disk. */
+    private int undeleted;
+
+    QueueFiles(String id, SpoolContext context) {
         this.id = id;
-        this.disk = disk;
-        this.thread = thread;
+        this.context = context;
+        disk = context.disk();
+        thread = context.thread();
     }
 
     /** Null while no sound file and no event has said. */
@@ -75,6 +90,34 @@ final class QueueFiles {
 
     void name(QueueName given) {
         name = given;
+    }
+
+    String createAs() {
+        return createAs;
+    }
+
+    /** Learns from its latest event. */
+    void saw(SpooledEvent event) {
+        name = event.name();
+        if (!(event.isNotice() && event.createAs().isEmpty())
+                && !event.createAs().equals(createAs)) {
+            createAs = event.createAs();
+            headCurrent = false;
+        }
+    }
+
+    @Nullable
+    Counter afterFound() {
+        return afterFound;
+    }
+
+    /** Whether a host that has rebooted would know of this queue. */
+    boolean leavesTrace() {
+        return headExists || (!segments.isEmpty() && segments.getFirst().bytes > 0);
+    }
+
+    boolean holdsNothing() {
+        return segments.isEmpty() && undeleted == 0;
     }
 
     boolean whole() {
@@ -94,7 +137,8 @@ final class QueueFiles {
         sizes.forEach((file, bytes) -> {
             Matcher parts = FILE.matcher(file);
             if (parts.matches() && parts.group(2) != null) {
-                found.put(Long.valueOf(parts.group(2)), new Segment(file, bytes));
+                long number = Long.parseLong(parts.group(2));
+                found.put(number, new Segment(number, file, bytes));
             }
         });
         segments.addAll(found.values());
@@ -102,13 +146,14 @@ final class QueueFiles {
         boolean contiguous = found.isEmpty() || nextNumber - found.firstKey() == found.size();
         whole = sizes.containsKey(id + SpoolDisk.WHOLE);
         return loadHead()
-                .thenCompose(_ -> readOrEmpty(id + SpoolDisk.WHOLE))
+                .thenComposeAsync(_ -> readOrEmpty(id + SpoolDisk.WHOLE), thread)
                 .thenApplyAsync(
                         bytes -> {
                             marked = new String(bytes, StandardCharsets.UTF_8);
                             List<String> lines = marked.lines().toList();
                             era = lines.isEmpty() ? "" : lines.getFirst();
                             return contiguous
+                                    && !readFailed
                                     && !lines.isEmpty()
                                     && lines.stream().skip(1).allMatch(sizes::containsKey);
                         },
@@ -119,104 +164,146 @@ final class QueueFiles {
         return readOrEmpty(headFile())
                 .thenComposeAsync(
                         bytes -> {
-                            List<Head> heads = Blocks.scan(headFile(), bytes, QueueFiles::decodeHead)
-                                    .items();
-                            named = !heads.isEmpty();
-                            heads.forEach(head -> name = head.name());
-                            return recall(new ArrayList<>(segments), 0)
-                                    .thenRun(() -> heads.forEach(head -> recallEarlier(head.digests())));
+                            Head head = Head.decode(headFile(), bytes);
+                            Head.More more = head == null ? null : head.more();
+                            if (head != null) {
+                                take(head);
+                            }
+                            long from = Math.max(more == null ? 0 : more.segment(), nextNumber - MOST_RECALLED);
+                            Segment newest = segments.peekLast();
+                            List<Segment> unread = segments.stream()
+                                    .filter(segment -> segment.number >= from || segment == newest)
+                                    .toList();
+                            // So that the head never seems to cover a later segment.
+                            if (more != null) {
+                                nextNumber = Math.max(nextNumber, more.segment() + (more.bytes() == 0 ? 0 : 1));
+                            }
+                            return recall(unread.iterator(), more);
                         },
                         thread);
     }
 
+    private void take(Head head) {
+        name = head.name();
+        headExists = true;
+        for (long digest : head.timed()) {
+            repeats.timed.add(digest);
+        }
+        Head.More more = head.more();
+        if (more != null) {
+            headCurrent = true;
+            headSegment = more.segment();
+            createAs = more.createAs();
+            repeats.lastMicros = more.lastMicros();
+            repeats.kept = more.kept();
+            for (long digest : more.untimed()) {
+                repeats.untimed.add(digest);
+            }
+            context.usage().savedLevel = Math.max(context.usage().savedLevel, more.level());
+        }
+        repeats.synced();
+    }
+
     private CompletableFuture<byte[]> readOrEmpty(String file) {
-        return disk.read(file, 0).exceptionally(_ -> new byte[0]);
+        return disk.read(file, 0)
+                .exceptionallyAsync(
+                        _ -> {
+                            readFailed = true;
+                            return new byte[0];
+                        },
+                        thread);
     }
 
     /** The sound ones of that segment, if it exists. */
     CompletableFuture<List<SpooledEvent>> recordsOf(String file) {
-        return readOrEmpty(file)
-                .thenApply(
-                        bytes -> Blocks.scan(file, bytes, SpooledEvent::decode).items());
+        return readOrEmpty(file).thenApply(bytes -> recordsIn(file, bytes, 0));
     }
 
-    /** Reads back through the segments for the latest unique events. */
-    private CompletableFuture<?> recall(List<Segment> unread, int eventsSeen) {
-        if (unread.isEmpty() || recent.size() >= RECENT || eventsSeen >= 4 * RECENT) {
+    private static List<SpooledEvent> recordsIn(String file, byte[] bytes, long from) {
+        byte[] rest = Arrays.copyOfRange(bytes, (int) Math.min(from, bytes.length), bytes.length);
+        return Blocks.scan(file, rest, SpooledEvent::decode).items();
+    }
+
+    /** Reads the events that came after the head was saved. */
+    private CompletableFuture<?> recall(Iterator<Segment> unread, Head.@Nullable More saved) {
+        if (!unread.hasNext()) {
             return DONE;
         }
-        return recordsOf(unread.removeLast().file)
+        Segment segment = unread.next();
+        long covered = saved == null || segment.number > saved.segment()
+                ? 0
+                : segment.number == saved.segment() ? saved.bytes() : segment.bytes;
+        return readOrEmpty(segment.file)
                 .thenComposeAsync(
-                        events -> {
-                            events.forEach(event -> name = event.name());
-                            recallEarlier(digestsOf(events));
-                            recentSaved = recent.isEmpty();
-                            return recall(unread, eventsSeen + events.size());
+                        bytes -> {
+                            List<SpooledEvent> all = recordsIn(segment.file, bytes, 0);
+                            afterFound = all.isEmpty() ? null : Counter.after(all.getLast());
+                            for (SpooledEvent record : covered == 0 ? all : recordsIn(segment.file, bytes, covered)) {
+                                saw(record);
+                                headCurrent = false;
+                                // A head of release 0.7.0 does not say which records it covers.
+                                if (saved != null || !headExists || repeats.lacks(record)) {
+                                    repeats.add(record);
+                                }
+                            }
+                            repeats.synced();
+                            return recall(unread, saved);
                         },
                         thread);
     }
 
-    private static List<Long> digestsOf(List<SpooledEvent> events) {
-        return events.stream()
-                .filter(event -> event.kind() == SpooledEvent.Kind.UNIQUE_EVENT)
-                .map(SpooledEvent::digest)
-                .toList();
-    }
-
-    private void recallEarlier(List<Long> digests) {
-        for (long digest : digests.reversed()) {
-            if (recent.size() < RECENT && !recent.contains(digest)) {
-                recent.addFirst(digest);
-            }
-        }
-    }
-
-    boolean hasLately(long digest) {
-        return recent.contains(digest);
-    }
-
-    void synced(List<SpooledEvent> events) {
-        for (long digest : digestsOf(events)) {
-            recent.addLast(digest);
-            recentSaved = false;
-            if (recent.size() > RECENT) {
-                recent.removeFirst();
-            }
-        }
-    }
-
     /** Its file is made by the first append. */
     Segment nextSegment() {
-        return new Segment(id + "." + nextNumber + ".events", 0);
+        return new Segment(nextNumber, id + "." + nextNumber + ".events", 0);
     }
 
     CompletableFuture<?> append(Segment segment, byte[] bytes) {
-        if (segments.peekLast() != segment) {
+        boolean begins = segments.peekLast() != segment;
+        if (!headExists || (begins && segment.number > headSegment + SEGMENTS_A_HEAD)) {
+            saveHead();
+        }
+        if (begins) {
             segments.add(segment);
             nextNumber++;
-        }
-        if (!named) {
-            saveHead();
         }
         return disk.append(segment.file, bytes);
     }
 
-    CompletableFuture<?> deleteOldest() {
-        if (!recentSaved) {
+    /** So many more bytes of that segment are synced. */
+    void synced(Segment segment, int bytes) {
+        segment.bytes += bytes;
+        repeats.synced();
+        headCurrent = false;
+    }
+
+    void deleteOldest() {
+        if (!headCurrent && segments.element().number >= headSegment) {
             saveHead();
         }
         String file = segments.remove().file;
         // First, or a crash could make the segment pass for lost. Again afterwards, since a full disk may then have
         // room.
         updateMarker();
-        return disk.delete(file).thenRunAsync(this::updateMarker, thread);
+        var _ = delete(file).thenRun(this::updateMarker);
+    }
+
+    private CompletableFuture<?> delete(String segment) {
+        undeleted++;
+        return disk.delete(segment).thenRunAsync(() -> undeleted--, thread);
     }
 
     /** Forgets the newest, whose first append has failed. Its number is used again only once its file has gone. */
     void discardNewest() {
         long number = nextNumber;
-        var _ = disk.delete(segments.removeLast().file)
-                .thenRunAsync(() -> nextNumber -= nextNumber == number ? 1 : 0, thread);
+        var _ = delete(segments.removeLast().file).thenRun(() -> nextNumber -= nextNumber == number ? 1 : 0);
+    }
+
+    /** Of a queue that {@link #holdsNothing}. The head goes first, since without its marker it would show a loss. */
+    void deleteAll() {
+        name = null;
+        whole = false;
+        var _ = disk.delete(headFile());
+        var _ = disk.delete(id + SpoolDisk.WHOLE);
     }
 
     void updateMarker() {
@@ -267,30 +354,30 @@ final class QueueFiles {
         return id + ".head";
     }
 
-    private void saveHead() {
+    void saveHead() {
         if (name == null) {
             return;
         }
-        ByteBuffer body = ByteBuffer.allocate(Blocks.sizeOf(name.device(), name.agent()) + Long.BYTES * recent.size());
-        Blocks.putTexts(body, name.device(), name.agent());
-        recent.forEach(body::putLong);
-        named = true;
-        recentSaved = true;
-        var _ = disk.replace(headFile(), Blocks.frame(headFile(), body))
-                .exceptionallyAsync(
-                        _ -> {
-                            named = false;
-                            recentSaved = false;
-                            return null;
+        Segment newest = segments.peekLast();
+        Head.More more = new Head.More(
+                newest == null ? nextNumber : newest.number,
+                newest == null ? 0 : newest.bytes,
+                repeats.lastMicros,
+                repeats.kept,
+                context.level(),
+                createAs,
+                repeats.untimed.toSave());
+        headCurrent = true;
+        headSegment = more.segment();
+        var _ = disk.replace(headFile(), new Head(name, repeats.timed.toSave(), more).encode(headFile()))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            headExists |= failure == null;
+                            if (failure != null) {
+                                headCurrent = false;
+                                headSegment = -1;
+                            }
                         },
                         thread);
-    }
-
-    private static Head decodeHead(ByteBuffer body) {
-        Head head = new Head(new QueueName(Blocks.getText(body), Blocks.getText(body)), new ArrayList<>());
-        while (body.hasRemaining()) {
-            head.digests().add(body.getLong());
-        }
-        return head;
     }
 }

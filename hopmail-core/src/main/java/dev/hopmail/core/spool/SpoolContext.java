@@ -4,6 +4,7 @@ import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.node.Env;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -11,14 +12,18 @@ import java.util.function.Function;
  *
  * @param thread the host's. It drops tasks once the host has ended
  * @param sources gives a device's source
+ * @param withdraw ends a queue's records that are under way, at their next failure
  * @param warnings takes a subject and a text, and bounds their rate
  */
 record SpoolContext(
         Env env,
         Executor thread,
         SpoolDisk disk,
+        SpoolHost host,
         Usage usage,
+        HeapRoom room,
         Function<String, SourceWriters.Handle> sources,
+        Consumer<QueueName> withdraw,
         BiConsumer<String, String> warnings) {
     /** After a disk has failed, or an event could not be settled. */
     static final long RETRY_NANOS = 2_000_000_000L;
@@ -31,6 +36,18 @@ record SpoolContext(
         long bytes;
         /** Events that were lost, and whose agents have no word of it in the spool yet. */
         long lost;
+        /** The highest level that its files name. */
+        int savedLevel;
+    }
+
+    /** The cluster's. A host that starts while it is cut off has only its files to go by. */
+    int level() {
+        int known = env.levels().known();
+        return known == 0 ? usage.savedLevel : known;
+    }
+
+    long micros() {
+        return Math.max(0, host.micros());
     }
 
     void warn(String subject, String text) {

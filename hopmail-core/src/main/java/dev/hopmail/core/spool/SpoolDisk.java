@@ -16,10 +16,10 @@ public interface SpoolDisk {
     /** Each file's size, by its name. */
     CompletableFuture<Map<String, Long>> list();
 
-    /** All from that offset on, which is synced first. It is empty if there is no such file. */
+    /** All from that offset on, which is synced first if that can be done. It is empty if there is no such file. */
     CompletableFuture<byte[]> read(String file, long offset);
 
-    /** After a failure the file may have any part of those bytes. */
+    /** After a failure the file is cut back if that can be done. Otherwise it may have any part of those bytes. */
     CompletableFuture<?> append(String file, byte[] bytes);
 
     /** At one stroke. */
@@ -30,7 +30,7 @@ public interface SpoolDisk {
     /** By queue, the notes that are left in its machine's memory. A reboot loses them, and no image of the disk has them. */
     Map<String, String> notes();
 
-    /** At once, and without the disk. If that fails, the queue has no note. */
+    /** At once, and without the disk. If that fails, or the text is empty, the queue has no note. */
     void note(String queue, String text);
 
     /** Keeps an event that can never be delivered, for an operator. */

@@ -6,7 +6,6 @@ import dev.hopmail.client.Source;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.source.Epoch;
-import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.spool.QueueFiles.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class SpoolForwarder {
     private static final long IDLE_NANOS = 10_000_000_000L;
     private static final int LETTER_BYTES = 40;
+    private static final int READS_BEFORE_GAP = 3;
+    private static final String UNREADABLE = "its host's spool cannot be read, so its events are late or lost";
+
+    private record Unwritten(SpooledEvent notice, CompletableFuture<Void> told) {}
 
     private final SpoolContext context;
     private final QueueFiles files;
@@ -30,12 +33,23 @@ final class SpoolForwarder {
     /** A notice that the disk would not take. Such ones are numbered under a boot of their own. */
     private @Nullable SpooledEvent unwritten;
 
+    private CompletableFuture<Void> unwrittenTold = new CompletableFuture<>();
+    /** The one that is under way, which is sent again until it is settled. */
+    private @Nullable Unwritten passing;
+
     private long unwrittenBoot;
     private long unwrittenPosition;
     private long readBytes;
+    /** Where the last read began, and how many of its records are settled. They are read again after their room was given up. */
+    private long readFrom;
+
+    private int settledOfRead;
+    private long roomBytes;
+    private int failedReads;
     /** It begins at one record, so that a queue which is refused for days costs its line little. */
     private int windowBytes;
 
+    private @Nullable Segment damageTold;
     private boolean busy;
     private boolean watchingIdle;
 
@@ -45,15 +59,26 @@ final class SpoolForwarder {
         this.queue = queue;
     }
 
-    /** It goes after all that the segments hold, and stands for any earlier one that still waits. */
-    void sendUnwritten(SpooledEvent notice) {
+    /**
+     * It goes after all that can be read of the segments, and stands for any earlier one that still waits. The future completes
+     * once it is settled.
+     */
+    CompletableFuture<Void> sendUnwritten(SpooledEvent notice) {
         if (unwrittenPosition == 0) {
             unwrittenBoot = context.env().random().nextLong();
             // The jump from 0 is how operators hear of it.
             unwrittenPosition = 1;
         }
         unwritten = notice;
+        CompletableFuture<Void> told = unwrittenTold;
         proceed();
+        return told;
+    }
+
+    /** Whether any record is not settled. */
+    boolean hasWork() {
+        Segment oldest = files.segments.peek();
+        return busy || unwritten != null || (oldest != null && (files.segments.size() > 1 || readBytes < oldest.bytes));
     }
 
     void proceed() {
@@ -61,21 +86,26 @@ final class SpoolForwarder {
             Segment oldest = files.segments.peek();
             if (!unsettled.isEmpty()) {
                 send();
-            } else if (oldest == null && unwritten != null) {
-                unsettled.add(unwritten.numbered(unwrittenBoot, unwrittenPosition++));
+            } else if (unwritten != null && (oldest == null || failedReads >= READS_BEFORE_GAP)) {
+                passing = new Unwritten(unwritten.numbered(unwrittenBoot, unwrittenPosition++), unwrittenTold);
+                unsettled.add(passing.notice());
                 unwritten = null;
+                unwrittenTold = new CompletableFuture<>();
             } else if (oldest == null) {
                 return;
             } else if (readBytes < oldest.bytes) {
-                read(oldest);
+                busy = true;
+                long wanted = oldest.bytes - readBytes;
+                context.room().take(wanted, () -> read(oldest, wanted));
             } else if (queue.isOpen(oldest)) {
                 closeOnceIdle(oldest);
                 return;
             } else {
                 readBytes = 0;
+                settledOfRead = 0;
                 queue.forwarded(oldest);
                 // One that stays is sent again after a restart, which does no harm.
-                var _ = files.deleteOldest();
+                files.deleteOldest();
             }
         }
     }
@@ -99,33 +129,83 @@ final class SpoolForwarder {
         proceed();
     }
 
-    private void read(Segment segment) {
-        busy = true;
-        long wanted = segment.bytes - readBytes;
+    private void giveRoomBack() {
+        long bytes = roomBytes;
+        roomBytes = 0;
+        context.room().giveBack(bytes);
+    }
+
+    private void read(Segment segment, long wanted) {
+        roomBytes = wanted;
         var _ = context.disk()
                 .read(segment.file, readBytes)
                 .whenCompleteAsync(
                         (bytes, failure) -> {
-                            if (failure != null) {
-                                context.warn(
-                                        "read", "Events wait, since the spool cannot be read: " + failure.getMessage());
-                                context.env().schedule(SpoolContext.RETRY_NANOS, this::goOn);
-                                return;
+                            if (failure == null) {
+                                take(segment, wanted, bytes);
+                            } else {
+                                readFailed(segment, failure);
                             }
-                            if (bytes.length < wanted && readBytes > 0) {
-                                // If it was deleted and begun again, its later events are at its start.
-                                readBytes = 0;
-                                goOn();
-                                return;
-                            }
-                            byte[] synced = Arrays.copyOf(bytes, (int) Math.min(wanted, bytes.length));
-                            Blocks.Scan<SpooledEvent> scan = Blocks.scan(segment.file, synced, SpooledEvent::decode);
-                            unsettled.addAll(scan.items());
-                            readBytes += wanted;
-                            if (scan.damaged() || synced.length < wanted) {
+                        },
+                        context.thread());
+    }
+
+    private void take(Segment segment, long wanted, byte[] bytes) {
+        failedReads = 0;
+        if (bytes.length < wanted && readBytes > 0) {
+            // If it was deleted and begun again, its later events are at its start.
+            readBytes = 0;
+            settledOfRead = 0;
+        } else {
+            byte[] synced = Arrays.copyOf(bytes, (int) Math.min(wanted, bytes.length));
+            Blocks.Scan<SpooledEvent> scan = Blocks.scan(segment.file, synced, SpooledEvent::decode);
+            boolean damaged = scan.damaged() || synced.length < wanted;
+            // After damage the count may be wrong, and to send a record again does no harm.
+            settledOfRead = damaged ? 0 : settledOfRead;
+            scan.items().stream().skip(settledOfRead).forEach(unsettled::add);
+            scan.items().stream().limit(1).forEach(record -> files.name(record.name()));
+            readFrom = readBytes;
+            readBytes += wanted;
+            if (damaged && segment != damageTold) {
+                damageTold = segment;
+                queue.damaged();
+            }
+        }
+        if (unsettled.isEmpty()) {
+            settledOfRead = 0;
+            giveRoomBack();
+        }
+        goOn();
+    }
+
+    /** A segment is given up only if a later one can be read. Otherwise the disk may get better. */
+    private void readFailed(Segment segment, Throwable failure) {
+        giveRoomBack();
+        context.warn("read", "Events wait, since the spool cannot be read: " + failure.getMessage());
+        QueueName name = files.name();
+        if (++failedReads == READS_BEFORE_GAP && name != null) {
+            queue.stuck();
+            var _ = sendUnwritten(SpooledEvent.notice(SpooledEvent.Kind.GAP, name, 0, UNREADABLE, context.micros()));
+        }
+        Segment newest = files.segments.getLast();
+        if (failedReads <= READS_BEFORE_GAP || newest == segment || newest.bytes == 0) {
+            context.env().schedule(SpoolContext.RETRY_NANOS, this::goOn);
+            return;
+        }
+        long offset = readBytes;
+        // In that order, so that a disk which has just got better loses nothing.
+        var _ = context.disk()
+                .read(newest.file, newest.bytes - 1)
+                .thenComposeAsync(
+                        _ -> context.disk().read(segment.file, offset).handle((_, again) -> again != null),
+                        context.thread())
+                .whenCompleteAsync(
+                        (alone, _) -> {
+                            if (Boolean.TRUE.equals(alone)) {
+                                readBytes = segment.bytes;
                                 queue.damaged();
                             }
-                            goOn();
+                            context.env().schedule(SpoolContext.RETRY_NANOS, this::goOn);
                         },
                         context.thread());
     }
@@ -140,7 +220,7 @@ final class SpoolForwarder {
                 break;
             }
             sent.add(sourceOf(event)
-                    .sendAfter(SourceMark.NONE, event.record())
+                    .sendSpooled(event.record(), event.sighting())
                     .thenCompose(receipt -> settle(event, receipt)));
         }
         int sentBytes = bytes;
@@ -152,6 +232,7 @@ final class SpoolForwarder {
                                     .count();
                             sent.stream().limit(settled).forEach(_ -> unsettled.remove());
                             windowBytes = Math.clamp(2L * sentBytes, windowBytes, PacedCarrier.WINDOW_BYTES);
+                            sent((int) settled, settled == sent.size());
                             if (settled == sent.size()) {
                                 goOn();
                             } else {
@@ -161,11 +242,32 @@ final class SpoolForwarder {
                         context.thread());
     }
 
+    private void sent(int settled, boolean all) {
+        Unwritten notice = passing;
+        if (notice != null) {
+            if (all) {
+                passing = null;
+                notice.told().complete(null);
+            }
+        } else if (unsettled.isEmpty()) {
+            settledOfRead = 0;
+            giveRoomBack();
+        } else {
+            settledOfRead += settled;
+            if (!all && context.room().isWanted()) {
+                unsettled.clear();
+                readBytes = readFrom;
+                giveRoomBack();
+            }
+        }
+    }
+
     private static String bootOf(SpooledEvent event) {
         return Long.toHexString(event.boot());
     }
 
     private SourceWriters.Handle sourceOf(SpooledEvent event) {
+        String createAs = createAsOf(event);
         SourceWriters.Handle source = context.sources()
                 .apply(event.name().device())
                 .boot(bootOf(event))
@@ -177,20 +279,30 @@ final class SpoolForwarder {
                                 "spooled " + failure.problem(),
                                 "Spooled events for " + record.agent() + " wait: " + failure.detail());
                     }
+                    boolean yields = context.room().isWanted()
+                            && context.host().backlogBytes().isPresent();
+                    if (!needless && (yields || !createAs.equals(createAsOf(event)))) {
+                        context.withdraw().accept(event.name());
+                    }
                     return !needless;
                 });
         if (event.kind() == SpooledEvent.Kind.DOUBT) {
             return source.deliveredOnlyAfterJump();
         }
-        return event.createAs().isEmpty() ? source : source.creating(event.createAs());
+        return createAs.isEmpty() ? source : source.creating(createAs);
+    }
+
+    /** A gap creates its agent, as the events that it stands for would have. */
+    private String createAsOf(SpooledEvent event) {
+        return event.kind() == SpooledEvent.Kind.GAP ? files.createAs() : event.createAs();
     }
 
     /**
-     * An agent that does not exist has missed nothing, and the next event may be what creates it. A device may have gone to
-     * another host long before a reboot.
+     * A mere doubt means nothing to an agent that does not exist, and the next event may be what creates it. A device may have
+     * gone to another host long before a reboot.
      */
     private boolean isNeedless(SpooledEvent event, Receipt failure) {
-        return (event.isNotice() && failure.problem() == Problem.UNKNOWN_AGENT)
+        return (event.isNotice() && event.kind() != SpooledEvent.Kind.GAP && failure.problem() == Problem.UNKNOWN_AGENT)
                 || (event.kind() == SpooledEvent.Kind.REBOOT
                         && failure.problem() == Problem.DENIED
                         && event.equals(unsettled.peek()));
@@ -204,6 +316,9 @@ final class SpoolForwarder {
         }
         String device = event.name().device();
         context.warn("dead " + device, "An event of " + device + " cannot be delivered: " + receipt.detail());
+        if (receipt.problem() != Problem.RETIRED) {
+            queue.suspect("an event could not be delivered, and is among its host's dead letters");
+        }
         return context.disk()
                 .keepDeadLetter(
                         DeviceNames.sourceOf(device + EventSpool.SUFFIX),

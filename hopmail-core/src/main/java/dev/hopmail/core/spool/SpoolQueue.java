@@ -1,19 +1,16 @@
 package dev.hopmail.core.spool;
 
-import dev.hopmail.api.EventGap;
-import dev.hopmail.api.Payload;
 import dev.hopmail.core.spool.QueueFiles.Segment;
 import dev.hopmail.core.spool.SpooledEvent.Kind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +21,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolQueue {
     private static final int SEGMENT_BYTES = 32 << 10;
+    private static final int LOAD_BYTES = 4 * SEGMENT_BYTES;
     private static final String FULL = "its host's spool was full";
     private static final String NEW = "its host's spool is new, so any events in an earlier one are lost";
     private static final String REBOOTED =
             "its host has rebooted, and cannot tell whether its disk went back or turned read-only";
 
-    /** An event that has no number yet, and who waits for it. */
-    record Offer(SpooledEvent event, CompletableFuture<Void> synced) {}
+    private static final String ALIKE =
+            "after a new connection the device sent events that equal its last ones, and may be repeats or new";
+    /** How long a repeat may pause, while its events are not acknowledged. */
+    private static final long REPEAT_PAUSE_NANOS = 1_000_000_000;
+
+    /** An event or a gap that has no number yet, the connection by which it came, and who waits for it. */
+    record Offer(SpooledEvent event, @Nullable DeviceConnection line, CompletableFuture<Void> synced) {}
 
     /** One write. {@code lost} and {@code doubt} are what its notices tell. */
     private static final class Batch {
@@ -38,7 +41,6 @@ final class SpoolQueue {
         final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         final List<SpooledEvent> records = new ArrayList<>();
         final List<Offer> offers = new ArrayList<>();
-        final Set<Long> digests = new HashSet<>();
         long lost;
 
         @Nullable
@@ -54,6 +56,10 @@ final class SpoolQueue {
     private final QueueNote note;
     private final SpoolForwarder forwarder;
     private final Queue<Offer> offers = new ArrayDeque<>();
+    /** Those that are repeats if the rest of the tail follows. */
+    private final List<Offer> unfinished = new ArrayList<>();
+    /** Completes once a write has succeeded. */
+    private CompletableFuture<Void> nextWrite = new CompletableFuture<>();
     /** The segment to which this process appends. It never goes on with an earlier one's, whose end may be torn. */
     private @Nullable Segment open;
 
@@ -73,36 +79,85 @@ final class SpoolQueue {
 
     SpoolQueue(String id, SpoolContext context) {
         this.context = context;
-        files = new QueueFiles(id, context.disk(), context.thread());
+        files = new QueueFiles(id, context);
         note = new QueueNote(id, context.disk(), files);
         forwarder = new SpoolForwarder(context, files, this);
         boot = context.env().random().nextLong();
     }
 
-    /** Takes the files and the note that earlier processes left, of which there may be none. */
-    void load(Map<String, Long> sizes, @Nullable String noted) {
+    /** Takes the files and the notes that earlier processes left, of which there may be none. */
+    void load(Map<String, Long> sizes, @Nullable String noted, @Nullable String notedNext) {
         if (sizes.isEmpty() && noted == null) {
             loaded = true;
             checkEra();
             flush();
             return;
         }
-        var _ = files.load(sizes)
-                .thenAcceptBothAsync(
-                        note.load(noted),
-                        (complete, verdict) -> {
-                            doubt = verdict == QueueNote.Verdict.UNKNOWN ? REBOOTED : null;
-                            if (!complete || verdict == QueueNote.Verdict.INCOMPLETE) {
-                                suspect(
-                                        "its host's spool had lost events when the host stopped, lacks a file, or is an old copy");
-                            }
-                            files.segments.forEach(segment -> grow(segment.bytes));
-                            loaded = true;
-                            checkEra();
-                            forwarder.proceed();
-                            flush();
-                        },
-                        context.thread());
+        context.room().take(LOAD_BYTES, () -> {
+            var _ = files.load(sizes).thenAcceptBothAsync(note.load(noted, notedNext), this::loaded, context.thread());
+        });
+    }
+
+    private void loaded(boolean complete, QueueNote.Verdict verdict) {
+        context.room().giveBack(LOAD_BYTES);
+        doubt = verdict == QueueNote.Verdict.UNKNOWN ? REBOOTED : null;
+        Counter next = note.resume();
+        if (!complete || verdict == QueueNote.Verdict.INCOMPLETE) {
+            suspect("its host's spool had lost events when the host stopped, lacks a file, or is an old copy");
+        } else if (next != null && lost == 0) {
+            boot = next.boot();
+            position = next.position();
+            if (!files.segments.isEmpty()) {
+                // Records that the last process synced and did not note are about to be forwarded.
+                note.synced(files.segments.getLast().file, next);
+            }
+        }
+        files.segments.forEach(segment -> grow(segment.bytes));
+        loaded = true;
+        checkEra();
+        context.thread().execute(() -> {
+            forwarder.proceed();
+            flush();
+        });
+    }
+
+    @Nullable
+    QueueName name() {
+        return files.name();
+    }
+
+    /** Whether it may have an event or a gap that is not settled. */
+    boolean holdsAny() {
+        return !loaded || lost > 0 || beingWritten != null || !offers.isEmpty() || forwarder.hasWork();
+    }
+
+    /** Deletes its files, if it has nothing left to do. Then it must not be used again. */
+    boolean giveBack() {
+        if (holdsAny() || !files.holdsNothing() || !unfinished.isEmpty() || (doubt != null && name() != null)) {
+            return false;
+        }
+        files.deleteAll();
+        note.delete();
+        return true;
+    }
+
+    /** Its device is still on that connection, and has heard all that was acknowledged before the last call. */
+    void heard(DeviceConnection line) {
+        if (loaded && offers.isEmpty()) {
+            enter(line);
+            if (files.repeats.heard()) {
+                files.saveHead();
+            }
+        }
+    }
+
+    private void enter(DeviceConnection line) {
+        if (!files.repeats.isOn(line)) {
+            files.repeats.begin(line);
+            unfinished.forEach(offer -> offer.synced()
+                    .completeExceptionally(new IllegalStateException("its device has a newer connection")));
+            unfinished.clear();
+        }
     }
 
     /** A restore may have lost events that the spool has forgotten. */
@@ -118,7 +173,7 @@ final class SpoolQueue {
     }
 
     /** Has the agent told that events may be missing, even if the host restarts first. */
-    private void suspect(String cause) {
+    void suspect(String cause) {
         doubt = cause;
         var _ = markIncomplete(cause);
         flush();
@@ -133,14 +188,14 @@ final class SpoolQueue {
                             QueueName name = files.name();
                             if (files.whole() && (lost > 0 || doubt != null) && name != null) {
                                 toldUnwritten = true;
-                                forwarder.sendUnwritten(noticeOf(name, Kind.GAP, 0, cause));
+                                var _ = forwarder.sendUnwritten(noticeOf(name, Kind.GAP, 0, cause));
                             }
                         },
                         context.thread());
     }
 
     void add(Offer offer) {
-        files.name(offer.event().name());
+        files.saw(offer.event());
         offers.add(offer);
         if (offers.size() == 1) {
             // Later, so that events which came together share a sync.
@@ -148,17 +203,40 @@ final class SpoolQueue {
         }
     }
 
-    /** That event cannot be kept. Its connector hears so only once a restart would not forget it. */
+    /** That event cannot be kept. Its connector hears that it is lost only once no restart would forget that. */
     void lose(Offer offer, String cause) {
         QueueName name = offer.event().name();
-        files.name(name);
+        files.saw(offer.event());
         owe(1);
         lossCause = cause;
         context.warn("lost " + name.device(), "Events of " + name.device() + " are being lost, because " + cause);
-        var _ = markIncomplete(cause)
-                .thenRun(() ->
-                        offer.synced().completeExceptionally(new IOException("the event is lost, because " + cause)));
+        CompletableFuture<?> remembered = markIncomplete(cause);
+        if (!files.leavesTrace()) {
+            remembered = remembered.thenComposeAsync(_ -> leaveTrace(offer, cause), context.thread());
+        }
+        var _ = remembered.thenRun(
+                () -> offer.synced().completeExceptionally(new IOException("the event is lost, because " + cause)));
         retryLater();
+    }
+
+    /** For a queue that has no file yet. Completes once it has one, or its agent has been told. */
+    private CompletableFuture<Object> leaveTrace(Offer offer, String cause) {
+        context.env()
+                .schedule(
+                        SpoolContext.RETRY_NANOS,
+                        () -> offer.synced()
+                                .completeExceptionally(new IllegalStateException(
+                                        "neither the event nor its loss can be kept, because " + cause)));
+        CompletableFuture<Void> told = cause.equals(FULL) || beingWritten != null
+                ? nextWrite
+                : forwarder.sendUnwritten(noticeOf(offer.event().name(), Kind.GAP, 0, cause));
+        // With the offer, so that the others do not keep it once it has ended.
+        return CompletableFuture.anyOf(nextWrite, told, offer.synced());
+    }
+
+    /** Its oldest segment cannot be read, so later events must go to another. */
+    void stuck() {
+        open = null;
     }
 
     void damaged() {
@@ -228,7 +306,6 @@ final class SpoolQueue {
             retryLater();
         }
         if (batch.records.isEmpty()) {
-            batch.offers.forEach(repeat -> repeat.synced().complete(null));
             return;
         }
         beingWritten = batch.segment;
@@ -239,18 +316,52 @@ final class SpoolQueue {
 
     private void take(Batch batch, Offer offer) {
         SpooledEvent event = offer.event();
-        boolean unique = event.kind() == Kind.UNIQUE_EVENT;
-        long digest = unique ? event.digest() : 0;
-        if (unique && (files.hasLately(digest) || batch.digests.contains(digest))) {
+        if (offer.line() == null) {
+            store(batch, offer, files.repeats.judge(event) == Repeats.Verdict.NEW ? event : null);
+            return;
+        }
+        enter(offer.line());
+        Repeats.Verdict verdict = files.repeats.judge(event);
+        if (verdict == Repeats.Verdict.UNFINISHED) {
+            unfinished.add(offer);
+            context.env().schedule(REPEAT_PAUSE_NANOS, () -> endPause(offer));
+            return;
+        }
+        SpooledEvent alike = noticeOf(event.name(), Kind.GAP, 0, ALIKE);
+        List<Offer> earlier = List.copyOf(unfinished);
+        unfinished.clear();
+        earlier.forEach(each -> store(batch, each, verdict == Repeats.Verdict.REPEAT ? null : alike));
+        store(batch, offer, verdict == Repeats.Verdict.NEW ? event : verdict == Repeats.Verdict.REPEAT ? null : alike);
+    }
+
+    /** If nothing has followed that offer, it may be a new event that looks like an old one. */
+    private void endPause(Offer last) {
+        if (!unfinished.isEmpty() && unfinished.getLast().equals(last)) {
+            add(new Offer(noticeOf(last.event().name(), Kind.GAP, 0, ALIKE), last.line(), new CompletableFuture<>()));
+        }
+    }
+
+    /** {@code record} is what is written for that offer, or null for a repeat. */
+    private void store(Batch batch, Offer offer, @Nullable SpooledEvent record) {
+        if (record == null && batch.offers.isEmpty()) {
+            offer.synced().complete(null);
+        } else if (record == null || (record.isNotice() && endsWith(batch, record))) {
             batch.offers.add(offer);
-        } else if (hasRoom(batch.bytes.size() + event.payload().bytes().length)) {
-            noticeLoss(batch, event.name());
-            put(batch, event);
+        } else if (hasRoom(batch.bytes.size() + record.payload().bytes().length)) {
+            noticeLoss(batch, record.name());
+            position += record.isNotice() ? 1 : 0;
+            put(batch, record);
             batch.offers.add(offer);
-            batch.digests.add(digest);
         } else {
             lose(offer, FULL);
         }
+    }
+
+    private static boolean endsWith(Batch batch, SpooledEvent notice) {
+        return !batch.records.isEmpty()
+                && Arrays.equals(
+                        batch.records.getLast().payload().bytes(),
+                        notice.payload().bytes());
     }
 
     private void noticeDoubt(Batch batch, QueueName name, String cause) {
@@ -278,14 +389,14 @@ final class SpoolQueue {
     }
 
     private SpooledEvent noticeOf(QueueName name, Kind kind, long missed, String cause) {
-        Payload gap = Payload.of(new EventGap(name.device(), missed, cause));
-        return new SpooledEvent(kind, 0, 0, Math.max(0, context.env().micros()), name, "", gap);
+        return SpooledEvent.notice(kind, name, missed, cause, context.micros());
     }
 
     private void put(Batch batch, SpooledEvent event) {
         SpooledEvent record = event.numbered(boot, position++);
         batch.records.add(record);
-        batch.bytes.writeBytes(record.encode(batch.segment.file));
+        batch.bytes.writeBytes(record.encode(batch.segment.file, context.level()));
+        files.repeats.add(record);
     }
 
     private void written(Batch batch, @Nullable Throwable failure) {
@@ -296,9 +407,10 @@ final class SpoolQueue {
             return;
         }
         toldUnwritten = false;
-        batch.segment.bytes += batch.bytes.size();
         grow(batch.bytes.size());
-        files.synced(batch.records);
+        files.synced(batch.segment, batch.bytes.size());
+        nextWrite.complete(null);
+        nextWrite = new CompletableFuture<>();
         CompletableFuture<?> marked = CompletableFuture.completedFuture(true);
         if (lost == 0 && doubt == null) {
             note.synced(batch.segment.file, batch.records.getLast());
@@ -318,6 +430,7 @@ final class SpoolQueue {
         // Any of its records may be on the disk, and be forwarded after a restart. So their numbers are not used again.
         boot = context.env().random().nextLong();
         position = 0;
+        files.repeats.writeFailed();
         open = null;
         beingWritten = null;
         if (batch.segment.bytes == 0) {
@@ -329,7 +442,7 @@ final class SpoolQueue {
         if (batch.doubt != null && !batch.doubt.equals(NEW) && !toldUnwritten) {
             // The disk may stay read-only for good.
             toldUnwritten = true;
-            forwarder.sendUnwritten(batch.records.getFirst());
+            var _ = forwarder.sendUnwritten(batch.records.getFirst());
         }
         forwarder.proceed();
         retryLater();

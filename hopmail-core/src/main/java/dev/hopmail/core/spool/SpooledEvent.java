@@ -1,74 +1,127 @@
 package dev.hopmail.core.spool;
 
+import dev.hopmail.api.EventGap;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.SourceRecord;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.source.Sighting;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a spool's segment. Texts have a length of 4 bytes, and are in UTF-8.
  *
  * <pre>
- * kind:1  boot:8  position:8  micros:8  device  agent  createAs  payload's kind  payload
+ * kind:1  boot:8  position:8  micros:8  [takenMicros:8]  device  agent  createAs  payload's kind  payload
  * </pre>
  *
- * @param boot drawn by each process, so that an old copy of the folder uses no number again
+ * From level 9 it has {@code takenMicros}, which a bit of its kind's byte says.
+ *
+ * @param boot drawn afresh unless the disk is known to be whole, so that an old copy of the folder uses no number again
+ * @param micros the device's time, if it gave one
+ * @param takenMicros when the spool took it
  */
 record SpooledEvent(
-        Kind kind, long boot, long position, long micros, QueueName name, String createAs, Payload payload) {
+        Kind kind,
+        long boot,
+        long position,
+        long micros,
+        long takenMicros,
+        QueueName name,
+        String createAs,
+        Payload payload) {
+    private static final int HAS_TAKEN = 0x40;
+
     /** The order is part of the disk format. */
     enum Kind {
         EVENT,
-        /** An event that is left out if the device repeats it. */
+        /** An event that no other equals. */
         UNIQUE_EVENT,
         /** So many events were lost just before it. */
         GAP,
         /** Events may have been lost, which concerns only an agent that has had any. */
         DOUBT,
         /** Nothing vouches for the disk, though it shows no loss. Its counter does not jump, so it raises no alert. */
-        REBOOT
+        REBOOT,
+        /** An event of a connection, with its device's time. From level 9. */
+        TIMED_EVENT,
+        /** One without. From level 9. */
+        UNTIMED_EVENT
+    }
+
+    static SpooledEvent notice(Kind kind, QueueName name, long missed, String cause, long micros) {
+        return new SpooledEvent(
+                kind, 0, 0, micros, micros, name, "", Payload.of(new EventGap(name.device(), missed, cause)));
     }
 
     SpooledEvent numbered(long inBoot, long at) {
-        return new SpooledEvent(kind, inBoot, at, micros, name, createAs, payload);
+        return new SpooledEvent(kind, inBoot, at, micros, takenMicros, name, createAs, payload);
+    }
+
+    SpooledEvent creating(String type) {
+        return new SpooledEvent(kind, boot, position, micros, takenMicros, name, type, payload);
     }
 
     boolean isNotice() {
         return kind == Kind.GAP || kind == Kind.DOUBT || kind == Kind.REBOOT;
     }
 
-    /** Of its time and content. */
+    /** Of its device's time and its content. */
     long digest() {
         MessageDigest digest = QueueName.sha256();
-        digest.update((micros + " " + payload.kind() + "\0").getBytes(StandardCharsets.UTF_8));
+        digest.update(((kind == Kind.UNTIMED_EVENT ? 0 : micros) + " " + payload.kind() + "\0")
+                .getBytes(StandardCharsets.UTF_8));
         return ByteBuffer.wrap(digest.digest(payload.bytes())).getLong();
     }
 
+    /** Its age counts from no later than when the spool took it, or a fast device's old event would pass for fresh. */
     SourceRecord record() {
-        return new SourceRecord(name.agent(), position, Instant.EPOCH.plus(micros, ChronoUnit.MICROS), payload, null);
+        Instant time = Instant.EPOCH.plus(Math.min(micros, takenMicros), ChronoUnit.MICROS);
+        return new SourceRecord(name.agent(), position, time, payload, null);
     }
 
-    byte[] encode(String file) {
+    @Nullable
+    Sighting sighting() {
+        return kind == Kind.TIMED_EVENT || kind == Kind.UNIQUE_EVENT
+                ? new Sighting(digest(), takenMicros, kind == Kind.UNIQUE_EVENT)
+                : null;
+    }
+
+    byte[] encode(String file, int level) {
         String[] texts = {name.device(), name.agent(), createAs, payload.kind()};
-        ByteBuffer body = ByteBuffer.allocate(1 + 3 * Long.BYTES + Blocks.sizeOf(texts) + payload.bytes().length);
-        body.put((byte) kind.ordinal()).putLong(boot).putLong(position).putLong(micros);
+        ByteBuffer body = ByteBuffer.allocate(1 + 4 * Long.BYTES + Blocks.sizeOf(texts) + payload.bytes().length);
+        boolean hasTaken = Feature.EVENT_TAILS.existsAt(level);
+        Kind ofLevel8 = kind == Kind.TIMED_EVENT ? Kind.UNIQUE_EVENT : kind == Kind.UNTIMED_EVENT ? Kind.EVENT : kind;
+        body.put((byte) (hasTaken ? kind.ordinal() | HAS_TAKEN : ofLevel8.ordinal()));
+        body.putLong(boot).putLong(position).putLong(micros);
+        if (hasTaken) {
+            body.putLong(takenMicros);
+        }
         Blocks.putTexts(body, texts);
         return Blocks.frame(file, body.put(payload.bytes()));
     }
 
     static SpooledEvent decode(ByteBuffer body) {
-        Kind kind = Kind.values()[body.get()];
+        int first = body.get();
+        Kind kind = Kind.values()[first & ~HAS_TAKEN];
         long boot = body.getLong();
         long position = body.getLong();
         long micros = body.getLong();
+        long takenMicros = (first & HAS_TAKEN) == 0 ? micros : body.getLong();
+        if (first == Kind.UNIQUE_EVENT.ordinal()) {
+            // Level 8 wrote a connection's events so too.
+            kind = Kind.TIMED_EVENT;
+        }
         QueueName name = new QueueName(Blocks.getText(body), Blocks.getText(body));
         String createAs = Blocks.getText(body);
         String payloadKind = Blocks.getText(body);
         byte[] bytes = new byte[body.remaining()];
         body.get(bytes);
-        return new SpooledEvent(kind, boot, position, micros, name, createAs, new Payload(payloadKind, bytes));
+        return new SpooledEvent(
+                kind, boot, position, micros, takenMicros, name, createAs, new Payload(payloadKind, bytes));
     }
 }

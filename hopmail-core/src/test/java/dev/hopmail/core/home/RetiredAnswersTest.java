@@ -46,6 +46,7 @@ class RetiredAnswersTest {
                 new byte[0],
                 0,
                 null,
+                null,
                 null);
         names.put(new HomeItem.Name("feeder", new Location("host-0", 4, 1), "dispatcher", 1)
                 .retiredWith(IntStream.range(0, devices)

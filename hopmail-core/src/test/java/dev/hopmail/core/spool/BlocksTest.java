@@ -15,12 +15,12 @@ final class BlocksTest {
 
     private final List<SpooledEvent> events = IntStream.range(0, 20)
             .mapToObj(i -> new SpooledEvent(
-                    SpooledEvent.Kind.EVENT, 7, i, 1_000 + i, new QueueName("rtü", "a"), "", Payload.of("e" + i)))
+                    SpooledEvent.Kind.EVENT, 7, i, 1_000 + i, 5, new QueueName("rtü", "a"), "", Payload.of("e" + i)))
             .toList();
 
     private byte[] file() {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        events.forEach(event -> bytes.writeBytes(event.encode(FILE)));
+        events.forEach(event -> bytes.writeBytes(event.encode(FILE, 9)));
         return bytes.toByteArray();
     }
 

@@ -163,6 +163,28 @@ final class ConnectorThread implements Connector, AutoCloseable {
         public Spool creating(String type) {
             return new RelayedSpool(spool.creating(type), receipts);
         }
+
+        @Override
+        public Connection connection(int mostRepeats) {
+            return new RelayedConnection(spool.connection(mostRepeats), receipts);
+        }
+    }
+
+    private record RelayedConnection(Spool.Connection connection, Executor receipts) implements Spool.Connection {
+        @Override
+        public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
+            return connection.append(agent, time, event).whenCompleteAsync((_, _) -> {}, receipts);
+        }
+
+        @Override
+        public CompletableFuture<Void> missed(String agent, String cause) {
+            return connection.missed(agent, cause).whenCompleteAsync((_, _) -> {}, receipts);
+        }
+
+        @Override
+        public void stillUp() {
+            connection.stillUp();
+        }
     }
 
     private interface Review {

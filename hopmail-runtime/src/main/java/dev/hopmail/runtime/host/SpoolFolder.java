@@ -99,7 +99,8 @@ final class SpoolFolder implements SpoolDisk {
         for (Path file : filesOf(in)) {
             String name = file.getFileName().toString();
             if ((copy && name.endsWith(WHOLE)) || name.endsWith(".new")) {
-                Files.delete(file);
+                // On a read-only disk it stays, and must not hide the events.
+                var _ = file.toFile().delete();
             } else {
                 sizes.put(name, Files.size(file));
             }
@@ -154,9 +155,7 @@ final class SpoolFolder implements SpoolDisk {
         return inTurn(in -> {
             try (FileChannel channel = FileChannel.open(in.resolve(file))) {
                 if (offset == 0) {
-                    // A process that was killed may have left it unsynced.
-                    channel.force(false);
-                    PrivateFiles.sync(in);
+                    trySync(in, channel);
                 }
                 return Channels.newInputStream(channel.position(offset)).readAllBytes();
             } catch (NoSuchFileException gone) {
@@ -165,23 +164,47 @@ final class SpoolFolder implements SpoolDisk {
         });
     }
 
+    /** A process that was killed may have left it unsynced. If the disk fails, its events are safer with their agent. */
+    private static void trySync(Path in, FileChannel channel) {
+        try {
+            channel.force(false);
+            PrivateFiles.sync(in);
+        } catch (IOException e) {
+            LOG.debug("Cannot sync a file in {}", in, e);
+        }
+    }
+
     @Override
     public CompletableFuture<?> append(String file, byte[] bytes) {
         return inTurn(in -> {
             Path path = anchored(in).resolve(file);
             try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-                boolean isNew = channel.size() == 0;
-                ByteBuffer rest = ByteBuffer.wrap(bytes);
-                while (rest.hasRemaining()) {
-                    channel.write(rest);
-                }
-                channel.force(false);
-                if (isNew) {
-                    PrivateFiles.sync(in);
+                long before = channel.size();
+                try {
+                    ByteBuffer rest = ByteBuffer.wrap(bytes);
+                    while (rest.hasRemaining()) {
+                        channel.write(rest);
+                    }
+                    channel.force(false);
+                    if (before == 0) {
+                        PrivateFiles.sync(in);
+                    }
+                } catch (IOException failure) {
+                    cutBack(channel, before, failure);
+                    throw failure;
                 }
             }
             return path;
         });
+    }
+
+    /** Otherwise a restart would forward events that were refused, and that their device has sent again. */
+    private static void cutBack(FileChannel channel, long bytes, IOException failure) {
+        try {
+            channel.truncate(bytes).force(false);
+        } catch (IOException e) {
+            failure.addSuppressed(e);
+        }
     }
 
     @Override

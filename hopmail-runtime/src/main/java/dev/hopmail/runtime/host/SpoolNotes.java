@@ -55,6 +55,10 @@ final class SpoolNotes {
             return;
         }
         Path file = place.notes().resolve(queue + SUFFIX);
+        if (text.isEmpty()) {
+            var _ = file.toFile().delete();
+            return;
+        }
         try {
             if (Files.notExists(place.notes())) {
                 MachineMemory.claim(place.notes(), place.data(), _ -> false);

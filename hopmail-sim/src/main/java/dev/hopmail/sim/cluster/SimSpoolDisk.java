@@ -253,7 +253,7 @@ public final class SimSpoolDisk {
 
         @Override
         public void note(String queue, String text) {
-            notes.put(queue, text);
+            notes.compute(queue, (_, _) -> text.isEmpty() ? null : text);
         }
 
         @Override

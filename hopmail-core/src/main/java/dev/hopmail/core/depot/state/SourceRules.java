@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.call.AgentAnswer;
@@ -57,6 +58,7 @@ public final class SourceRules {
         Deduplicator source = deduplicator(agent, ingest);
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
         ServerAnswer.Refused hindrance = null;
+        SpooledLetters spooled = new SpooledLetters(ingest, agent.sources.get(ingest.source()));
         boolean begun = false;
         for (SourceLetter letter : ingest.letters()) {
             Fate fate = source.judge(letter);
@@ -68,7 +70,8 @@ public final class SourceRules {
                     break;
                 }
                 begun = true;
-                fate = source.saved(letter, ingest.era()) ? save(rules, agent, ingest, letter) : Fate.SAVED;
+                Payload payload = source.saved(letter, ingest.era()) ? spooled.payloadOf(letter, rules.micros) : null;
+                fate = payload == null ? Fate.SAVED : save(rules, agent, ingest, letter, payload);
             }
             fates.add(fate);
         }
@@ -76,7 +79,7 @@ public final class SourceRules {
         if (mark != null && !rules.follows(OldRule.NAMES_PASS_FOR_BOOTS) && beginsAlone(agent, ingest)) {
             mark = SourceMark.of(mark.current().standingAlone());
         }
-        keep(agent, ingest, mark);
+        keep(agent, ingest, mark == null ? null : SourceMark.of(mark.current(), spooled.tail()));
         return new AgentAnswer.Ingested(fates, hindrance, source.gaps());
     }
 
@@ -104,7 +107,7 @@ public final class SourceRules {
                     break;
                 }
                 source.saved(letter);
-                fate = save(rules, agent, ingest, letter);
+                fate = save(rules, agent, ingest, letter, letter.payload());
             }
             fates.add(fate);
         }
@@ -116,16 +119,13 @@ public final class SourceRules {
         return new Deduplicator(ingest.source(), ingest.declaration(), new ResidentMarks(agent));
     }
 
-    private static Fate save(Rules rules, Resident agent, AgentRequest.Ingest ingest, SourceLetter letter) {
+    private static Fate save(
+            Rules rules, Resident agent, AgentRequest.Ingest ingest, SourceLetter letter, Payload payload) {
         long sent = letter.micros() == SourceLetter.NO_TIME ? rules.micros : Math.min(letter.micros(), rules.micros);
         rules.save(
                 agent,
                 new Entry.Letter(
-                        "@" + ingest.source(),
-                        agent.mailbox().nextNumber(),
-                        sent,
-                        letter.payload(),
-                        letter.traceparent()));
+                        "@" + ingest.source(), agent.mailbox().nextNumber(), sent, payload, letter.traceparent()));
         return Fate.SAVED;
     }
 

@@ -78,12 +78,14 @@ record Format7Mark(
                 stretches,
                 oldestMicros,
                 trace,
+                null,
                 null);
     }
 
     /** Leaves out all that format 6 cannot hold. */
     SourceMark storedInFormat6() {
-        return new SourceMark(kept, gapped, newestMicros, reused, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, null);
+        return new SourceMark(
+                kept, gapped, newestMicros, reused, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, null, null);
     }
 
     private static Format7Mark emptySince(long micros) {

@@ -1,0 +1,139 @@
+package dev.hopmail.core.spool;
+
+import dev.hopmail.core.spool.SpooledEvent.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows a device's repeats by their place. It can repeat only the end of what it has sent, in order, and before anything newer.
+ * So a connection's first events are matched against the tail, and from its first newer event on all are new. Events without a
+ * time have a tail of their own, since a match proves nothing of them. See journal/repeats.md.
+ */
+final class Repeats {
+    /** A station with the usual window repeats up to 264 events. */
+    static final int LEAST_KEPT = 1_024;
+
+    enum Verdict {
+        NEW,
+        /** So are those before it that were {@link #UNFINISHED}. */
+        REPEAT,
+        /** It is a repeat if the rest of the tail follows. */
+        UNFINISHED,
+        /** A repeat and a new event would be the same. */
+        DOUBTFUL
+    }
+
+    /** The part of a tail that a connection may still repeat. */
+    private static final class Run {
+        long next;
+        long end;
+    }
+
+    final Tail timed = new Tail();
+    final Tail untimed = new Tail();
+    /** The device's time of the last event in {@link #timed}. */
+    long lastMicros;
+
+    int kept = LEAST_KEPT;
+
+    private final Run timedRun = new Run();
+    private final Run untimedRun = new Run();
+    private @Nullable DeviceConnection line;
+    private long newerThanMicros;
+    /** Whether the connection has brought an event that is neither in the tail nor newer, as one that a full disk has lost. */
+    private boolean strayed;
+    /** The end of {@link #untimed} at the last sign of life. */
+    private long heardThrough;
+
+    boolean isOn(DeviceConnection given) {
+        return line == given;
+    }
+
+    void begin(DeviceConnection next) {
+        line = next;
+        kept = Math.max(LEAST_KEPT, next.mostRepeats);
+        timedRun.next = 0;
+        timedRun.end = timed.end();
+        untimedRun.next = 0;
+        untimedRun.end = untimed.end();
+        newerThanMicros = lastMicros;
+        strayed = false;
+        heardThrough = 0;
+    }
+
+    Verdict judge(SpooledEvent event) {
+        return switch (event.kind()) {
+            case UNIQUE_EVENT -> lacks(event) ? Verdict.NEW : Verdict.REPEAT;
+            case TIMED_EVENT -> judgeTimed(event);
+            case UNTIMED_EVENT -> judgeUntimed(event);
+            case EVENT, GAP, DOUBT, REBOOT -> Verdict.NEW;
+        };
+    }
+
+    private Verdict judgeTimed(SpooledEvent event) {
+        long digest = event.digest();
+        long place = timed.find(digest, timedRun.next, timedRun.end);
+        if (place == Tail.NOWHERE) {
+            strayed = true;
+            if (event.micros() > newerThanMicros) {
+                timedRun.end = 0;
+                untimedRun.end = 0;
+            }
+            return Verdict.NEW;
+        }
+        timedRun.next = place + 1;
+        boolean last = timedRun.next == timedRun.end;
+        // If it equals the last too, the repeat may have ended with it, and what follows be new.
+        if (strayed || (!last && timed.find(digest, timedRun.end - 1, timedRun.end) != Tail.NOWHERE)) {
+            return Verdict.DOUBTFUL;
+        }
+        return last ? Verdict.REPEAT : Verdict.UNFINISHED;
+    }
+
+    private Verdict judgeUntimed(SpooledEvent event) {
+        long place = untimed.find(event.digest(), untimedRun.next, untimedRun.end);
+        if (place == Tail.NOWHERE) {
+            untimedRun.end = 0;
+            return Verdict.NEW;
+        }
+        untimedRun.next = place + 1;
+        return Verdict.DOUBTFUL;
+    }
+
+    boolean lacks(SpooledEvent record) {
+        return timed.find(record.digest(), 0, timed.end()) == Tail.NOWHERE;
+    }
+
+    /** That record is being written, or was read back. */
+    void add(SpooledEvent record) {
+        if (record.kind() == Kind.UNTIMED_EVENT) {
+            untimed.add(record.digest());
+        } else if (record.kind() == Kind.TIMED_EVENT || record.kind() == Kind.UNIQUE_EVENT) {
+            timed.add(record.digest());
+            lastMicros = record.micros();
+        }
+    }
+
+    /** All that was added is on the disk. */
+    void synced() {
+        timed.synced();
+        untimed.synced();
+        // What a connection may still repeat must not be pushed out by what it brings before that.
+        timed.dropBefore(timed.end() - (timedRun.next < timedRun.end ? 2L * kept : kept));
+        untimed.dropBefore(untimed.end() - kept);
+    }
+
+    void writeFailed() {
+        timed.dropUnsynced();
+        untimed.dropUnsynced();
+        timedRun.end = Math.min(timedRun.end, timed.end());
+        untimedRun.end = Math.min(untimedRun.end, untimed.end());
+    }
+
+    /** The device will repeat nothing from before the last call. Gives whether that has ended the last doubt. */
+    boolean heard() {
+        boolean dropped = untimed.dropBefore(heardThrough);
+        boolean quiet = heardThrough == untimed.end();
+        heardThrough = untimed.end();
+        return dropped && quiet;
+    }
+}
