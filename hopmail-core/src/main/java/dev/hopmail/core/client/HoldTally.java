@@ -32,6 +32,16 @@ final class HoldTally {
 
     private final Map<String, Hold> holds = new LinkedHashMap<>();
 
+    // By group, made when they are first needed.
+    private final Map<Integer, AttemptIndex> attemptsAt = new HashMap<>();
+    private final Map<Integer, AttemptIndex> attemptsElsewhere = new HashMap<>();
+
+    /** Most holds wait for the same hosts, which may be thousands. */
+    private final Map<Wait, List<String>> pendingHosts = new HashMap<>();
+
+    /** The hosts of that place which are in one of those depots, and those others. */
+    private record Wait(String region, String host, List<Integer> depots, List<String> others) {}
+
     /** {@code outrun} has the depots whose lists of attempts are too old to rely on. */
     HoldTally(Topology topology, Set<Integer> groups, Map<Integer, HoldAnswer.Standing> answers, Set<Integer> outrun) {
         this.outrun = outrun;
@@ -89,13 +99,21 @@ final class HoldTally {
         return holds.values().stream().map(this::statusOf).toList();
     }
 
-    private Stream<HoldStatus.OpenAttempt> covered(HoldScope scope, List<HoldStatus.OpenAttempt> attempts) {
-        return attempts.stream()
-                .filter(attempt -> scope.coversDevice(attempt.device()) && topology.mayCover(scope, attempt.host()));
+    private List<String> hostsOf(Wait wait) {
+        HoldScope place = new HoldScope(wait.region(), wait.host(), "");
+        Stream<String> silent = wait.depots().stream()
+                .flatMap(depot -> topology.districtAndLeavers(depot).stream())
+                .filter(host -> place.coversHost(host.region(), host.name()))
+                .map(ClusterMap.Host::name);
+        return List.copyOf(
+                Stream.concat(silent, wait.others().stream()).collect(Collectors.toCollection(TreeSet::new)));
     }
 
     /** A depot speaks for an agent that has just left it too, and may not know that its attempt has been given up since. */
     private static void merge(Set<HoldStatus.OpenAttempt> listed, List<HoldStatus.OpenAttempt> more) {
+        if (more.isEmpty()) {
+            return;
+        }
         Set<List<String>> givenUpBefore = givenUp(listed);
         Set<List<String>> givenUpNow = givenUp(more);
         listed.removeIf(attempt -> isUnderWay(attempt) && givenUpNow.contains(placeOf(attempt)));
@@ -122,37 +140,42 @@ final class HoldTally {
 
     private HoldStatus statusOf(Hold hold) {
         HoldScope scope = hold.scope();
-        Set<String> pending = new TreeSet<>();
+        List<Integer> without = new ArrayList<>();
+        List<String> unsynced = new ArrayList<>();
         List<Integer> lacking = new ArrayList<>();
         Set<HoldStatus.OpenAttempt> attempts = new LinkedHashSet<>();
         for (int depot : depots) {
             HoldAnswer.Aged aged = held.getOrDefault(depot, Map.of()).get(hold.id());
             if (aged == null) {
                 lacking.add(depot);
-                topology.districtAndLeavers(depot).stream()
-                        .filter(host -> scope.coversHost(host.region(), host.name()))
-                        .forEach(host -> pending.add(host.name()));
+                without.add(depot);
                 continue;
             }
             if (outrun.contains(depot)) {
                 lacking.add(depot);
             }
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
-            waitedFor(standing, aged, topology).forEach(pending::add);
-            merge(attempts, covered(scope, standing.attempts()).toList());
+            waitedFor(standing, aged, topology).forEach(unsynced::add);
+            AttemptIndex open = attemptsAt.computeIfAbsent(depot, _ -> new AttemptIndex(topology, standing.attempts()));
+            merge(attempts, open.coveredBy(scope).toList());
         }
         if (!lacking.isEmpty()) {
             Set<String> listed =
                     attempts.stream().map(HoldStatus.OpenAttempt::command).collect(Collectors.toSet());
-            answers.values().stream()
-                    .flatMap(standing -> covered(scope, standing.elsewhere()))
+            answers.entrySet().stream()
+                    .map(answer -> attemptsElsewhere.computeIfAbsent(
+                            answer.getKey(),
+                            _ -> new AttemptIndex(topology, answer.getValue().elsewhere())))
+                    .flatMap(open -> open.coveredBy(scope))
                     .filter(attempt -> !listed.contains(attempt.command()))
                     .forEach(attempts::add);
         }
+        List<String> pending =
+                pendingHosts.computeIfAbsent(new Wait(scope.region(), scope.host(), without, unsynced), this::hostsOf);
         return new HoldStatus(
                 hold,
                 pending.isEmpty() && (lacking.isEmpty() || mapIsCurrent()) && !mayBeReleased(hold),
-                List.copyOf(pending),
+                pending,
                 lacking,
                 held.getOrDefault(ClusterMap.ROSTER, Map.of()).containsKey(hold.id()),
                 List.copyOf(attempts));

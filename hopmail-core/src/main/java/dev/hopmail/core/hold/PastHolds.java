@@ -53,6 +53,14 @@ public final class PastHolds {
         return byVersion.tailMap(version, false).values();
     }
 
+    /** At most so many, the latest first. */
+    public List<Hold> latest(int most) {
+        return byVersion.descendingMap().values().stream()
+                .limit(most)
+                .map(Past::hold)
+                .toList();
+    }
+
     /** Whether any was, be it remembered or not. */
     public boolean anyAfter(long version) {
         return !byVersion.isEmpty() && byVersion.lastKey() > version;

@@ -365,7 +365,9 @@ public final class Host implements Node {
             case DepotFrame.Keep keep -> {
                 interlock.holds.begin(keep.holds());
                 performer.obeyHolds();
-                commandLeases.answered(offeredNanos);
+                if (!keep.holdsFollow()) {
+                    commandLeases.answered(offeredNanos);
+                }
                 commandLeases.heardLeader();
                 keep(BitSet.valueOf(keep.bits()));
                 interlock.sessionBegan(keep.cut());

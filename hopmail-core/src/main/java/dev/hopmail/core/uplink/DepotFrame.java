@@ -106,9 +106,14 @@ public sealed interface DepotFrame extends Frame {
      *
      * @param cut no command has been released under a higher cut number
      * @param holds all that cover the host, or null if its offer has their digest
+     * @param holdsFollow they are not yet all, so this gives no lease. The rest come as {@link HoldsChanged}
      */
     @Tag(83)
-    record Keep(byte[] bits, long cut, @Since(8) @Nullable List<Hold> holds) implements DepotFrame, Barrier {}
+    record Keep(
+            byte[] bits,
+            long cut,
+            @Since(8) @Nullable List<Hold> holds,
+            @Since(9) boolean holdsFollow) implements DepotFrame, Barrier {}
 
     /** A change of the holds that cover the host. Answered with {@link HostFrame.HoldsSynced}. */
     @Tag(107)

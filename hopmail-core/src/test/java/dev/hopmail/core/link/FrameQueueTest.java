@@ -34,7 +34,7 @@ final class FrameQueueTest {
     private static Frame barrier(int number, int bytes) {
         byte[] bits = new byte[bytes];
         bits[0] = (byte) number;
-        return new DepotFrame.Keep(bits, 0, null);
+        return new DepotFrame.Keep(bits, 0, null, false);
     }
 
     private static Frame control(int number) {

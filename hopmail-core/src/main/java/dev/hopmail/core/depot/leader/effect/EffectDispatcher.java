@@ -65,6 +65,7 @@ public final class EffectDispatcher implements Reviewer {
     private final OffLimits offLimits;
     private final BookCheck bookCheck;
     private final DeviceLines lines;
+    private final Endings endings;
     private final Uplinks uplinks;
     private long ticks;
 
@@ -84,6 +85,7 @@ public final class EffectDispatcher implements Reviewer {
         this.context = context;
         this.wayBack = wayBack;
         this.wake = wake;
+        this.endings = new Endings(context);
         this.lines = new DeviceLines(context.env(), state, agent -> wakeIn(agent, Progress.of(agent), 0));
     }
 
@@ -94,8 +96,17 @@ public final class EffectDispatcher implements Reviewer {
 
     public void tick() {
         offLimits.tick(wake);
+        endings.tick(this::judgeAfresh);
         if (++ticks % TIDY_TICKS == 0) {
             lines.tidy();
+        }
+    }
+
+    private void judgeAfresh(Resident agent) {
+        Progress progress = Progress.find(agent);
+        if (progress != null) {
+            progress.judgeAgain();
+            wake.accept(agent);
         }
     }
 
@@ -126,7 +137,8 @@ public final class EffectDispatcher implements Reviewer {
     @Override
     public boolean polls(Resident agent) {
         Progress progress = Progress.find(agent);
-        return progress != null && (progress.wakeNanos != null || progress.judgedAt != offLimits.changes());
+        return progress != null
+                && (progress.wakeNanos != null || progress.judgedAt != offLimits.changes() || endings.waits(agent));
     }
 
     @Override
@@ -165,7 +177,7 @@ public final class EffectDispatcher implements Reviewer {
                     && retryHoldsDeparture(agent, effect)
                     && !(effect.act().deadlineMicros() != 0 && (lastCall || deviceSetRetry(effect)))) {
                 wakeIn(agent, progress, POLL_NANOS);
-            } else if (inSession(agent) && !stay.leaving) {
+            } else if (inSession(agent) && !stay.leaving && (effect.released() || !endings.waits(agent))) {
                 inLine = advance(agent, progress, effect);
             }
             if (effect.released() && !effect.unknown()) {
@@ -177,6 +189,7 @@ public final class EffectDispatcher implements Reviewer {
         if (away) {
             wakeIn(agent, progress, POLL_NANOS);
         }
+        endings.reviewed();
         return progress.steps != steps;
     }
 
@@ -373,9 +386,11 @@ public final class EffectDispatcher implements Reviewer {
 
     private void abandon(Resident agent, Effects.Pending effect, boolean expired, String reason) {
         Progress progress = Progress.of(agent);
-        if (!progress.busy(effect.number())) {
+        if (!progress.busy(effect.number())
+                && endings.propose(
+                        agent,
+                        new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), expired, reason))) {
             progress.enter(effect.number(), new Phase.Ending());
-            context.propose(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), expired, reason));
         }
     }
 

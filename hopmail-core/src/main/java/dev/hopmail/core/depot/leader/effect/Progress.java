@@ -59,6 +59,10 @@ final class Progress implements AgentSession.Part {
         return agent.session == null ? null : (Progress) AgentSession.of(agent).effects;
     }
 
+    void judgeAgain() {
+        judgedAt = NEVER;
+    }
+
     void restart() {
         phases.clear();
         stopped.clear();

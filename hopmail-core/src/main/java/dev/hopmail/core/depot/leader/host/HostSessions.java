@@ -7,6 +7,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.node.Invariant;
@@ -174,8 +175,13 @@ public final class HostSessions {
         }
         KeptCopies kept = new KeptCopies(state, session, offer, first, context::progressed);
         // At once, since other hosts' offers may be judged in this same step.
-        uplink.link.sendNow(new DepotFrame.Keep(
-                kept.bits(), context.appliedCut(), session.holds.begin(state.holds.book.active(), offer.holds())));
+        session.holds.begin(
+                uplink.link,
+                kept.bits(),
+                context.appliedCut(),
+                state.holds,
+                offer.holds(),
+                context.env().levels().has(Feature.BOUNDED_LISTS));
         for (Resident agent : kept.toResume()) {
             context.progressed();
             loaded(agent);
