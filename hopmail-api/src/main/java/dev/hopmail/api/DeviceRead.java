@@ -81,12 +81,12 @@ public record DeviceRead(
     /** As {@link Effect#within}. */
     @NeedsLevel(8)
     public DeviceRead within(Duration limit) {
-        return new DeviceRead(connector, device, query, null, host, Objects.requireNonNull(limit));
+        return new DeviceRead(connector, device, query, deadline, host, Deadlines.earlier(timeLimit, Objects.requireNonNull(limit)));
     }
 
     /** As {@link Effect#before}. */
     public DeviceRead before(Instant time) {
-        return new DeviceRead(connector, device, query, time, host, null);
+        return new DeviceRead(connector, device, query, Deadlines.earlier(deadline, time), host, timeLimit);
     }
 
     /** @deprecated as {@link Effect#of} */

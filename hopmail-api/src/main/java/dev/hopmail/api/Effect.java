@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,24 +79,39 @@ public record Effect(
         return new Effect(connector, device, Payload.forDevice(command), null, null, null);
     }
 
-    /** No attempt starts later than that long after its turn. Wrong clocks make that time neither longer nor shorter. */
+    /**
+     * No attempt starts later than that long after its turn. Wrong clocks make that time neither longer nor shorter. Of several
+     * limits the earliest counts.
+     */
     @NeedsLevel(8)
     public Effect within(Duration limit) {
-        return new Effect(connector, device, command, null, host, Objects.requireNonNull(limit));
+        // A nanosecond, which no deadline keeps, tells a minute that was asked for from the default, which gives way.
+        Duration given = limit.equals(PATIENCE) ? limit.plusNanos(1) : limit;
+        return new Effect(connector, device, command, deadline, host, Deadlines.earlier(givenLimit(), given));
     }
 
-    /** No attempt starts once its host's clock or its depot's shows that time. Use it for a time that comes from outside. */
+    /**
+     * No attempt starts once its host's clock or its depot's shows that time. Use it for a time that comes from outside. Of
+     * several limits the earliest counts.
+     */
     public Effect before(Instant time) {
-        return new Effect(connector, device, command, time, host, time == null ? timeLimit : null);
+        return time == null
+                ? this
+                : new Effect(connector, device, command, Deadlines.earlier(deadline, time), host, givenLimit());
+    }
+
+    private @Nullable Duration givenLimit() {
+        return PATIENCE.equals(timeLimit) || NO_LIMIT.equals(timeLimit) ? null : timeLimit;
     }
 
     /**
      * It is tried until it is answered or withdrawn, even days later. That needs a device that stores ids, so {@link Turn#effect}
-     * throws for any other at this host. At another host, such a device's command keeps {@link #PATIENCE}.
+     * throws for any other at this host. At another host, such a device's command keeps {@link #PATIENCE}. This lifts only the
+     * default, and no limit that {@link #within} or {@link #before} has set.
      */
     @NeedsLevel(8)
     public Effect withoutDeadline() {
-        return within(NO_LIMIT);
+        return deadline == null ? within(NO_LIMIT) : this;
     }
 
     /** Whether {@link #withoutDeadline} made it. */

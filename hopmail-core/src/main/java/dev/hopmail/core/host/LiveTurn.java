@@ -680,8 +680,7 @@ final class LiveTurn implements Turn {
 
     @Override
     public String read(DeviceRead read) {
-        Duration limit =
-                read.deadline() == null ? Objects.requireNonNullElse(read.timeLimit(), DeviceRead.PATIENCE) : null;
+        Duration limit = read.deadline() == null && read.timeLimit() == null ? DeviceRead.PATIENCE : read.timeLimit();
         return act(
                 new Effect(read.connector(), read.device(), read.query(), read.deadline(), read.host(), limit), true);
     }
@@ -691,17 +690,18 @@ final class LiveTurn implements Turn {
         return sawHost && guest.hopAsked && !guest.goal.equals(context.host()) ? Action.Act.AMBIGUOUS : guest.goal;
     }
 
-    /** Null if its deadline is an instant, or it has none. A stored bundle's command may say nothing of its deadline. */
+    /** Null if it has only an instant, or no deadline. A stored bundle's command may say nothing of its deadline. */
     private static @Nullable Duration timeLimit(Effect effect, boolean storesIds) {
-        if (effect.deadline() != null || effect.unlimited()) {
+        if (effect.unlimited()) {
             return null;
         }
-        return effect.timeLimit() == null && !storesIds ? Effect.PATIENCE : effect.timeLimit();
+        return effect.timeLimit() == null && effect.deadline() == null && !storesIds ? Effect.PATIENCE : effect.timeLimit();
     }
 
     private long deadlineMicros(@Nullable Instant deadline, @Nullable Duration limit) {
         if (limit != null) {
-            return micros + Math.clamp(TimeUnit.MICROSECONDS.convert(limit), -1, LONGEST_LIMIT_MICROS);
+            long byLimit = micros + Math.clamp(TimeUnit.MICROSECONDS.convert(limit), -1, LONGEST_LIMIT_MICROS);
+            return deadline == null ? byLimit : Math.min(byLimit, micros(deadline));
         }
         return deadline == null ? 0 : micros(deadline);
     }
@@ -747,7 +747,8 @@ final class LiveTurn implements Turn {
                 read ? "" : step.describe(guest, true),
                 guest.bundle);
         record(act);
-        if (limit != null) {
+        // With both it is judged as an instant, which goes by its age too.
+        if (limit != null && effect.deadline() == null) {
             record(new Action.Within(-context.clock().correctionMicros()));
             gaveDuration |= !read;
         }
