@@ -6,11 +6,13 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,12 @@ final class DepotClock {
      *
      * @param nanos when it was learnt
      */
-    private record Lead(long leastMicros, long mostMicros, long nanos) {}
+    private record Lead(long leastMicros, long mostMicros, long nanos) {
+        boolean differsFrom(Lead other) {
+            return leastMicros - other.mostMicros > TOLERANCE_MICROS
+                    || other.leastMicros - mostMicros > TOLERANCE_MICROS;
+        }
+    }
 
     /** Its own wall clock leapt ahead of the monotonic one at that time, from that lead. */
     private record Leap(long nanos, long fromMicros) {}
@@ -127,12 +134,29 @@ final class DepotClock {
         if (bounded) {
             return true;
         }
-        boolean witnessed = env.nanos() - firstAnswerNanos > PATIENCE_NANOS
-                && leads.entrySet().stream().anyMatch(lead -> witnesses(lead.getKey(), lead.getValue()));
+        if (env.nanos() - firstAnswerNanos <= PATIENCE_NANOS) {
+            return false;
+        } else if (unmoved().isPresent()) {
+            return true;
+        }
+        boolean witnessed = leads.entrySet().stream().anyMatch(lead -> witnesses(lead.getKey(), lead.getValue()));
         if (witnessed) {
             dropBounds();
         }
         return witnessed;
+    }
+
+    /**
+     * The latest answer of a member on another machine that still shows what a majority last agreed on. It proves that the
+     * host has not slept, so the clocks that disagree with it have jumped, and only a new majority outweighs it.
+     */
+    private Optional<Lead> unmoved() {
+        Lead last = agreed;
+        return leads.entrySet().stream()
+                .filter(each -> last.mostMicros != UNBOUNDED && !onThisMachine.contains(each.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(lead -> !lead.differsFrom(last))
+                .max(Comparator.comparingLong(Lead::nanos));
     }
 
     private long ownLeadMicros() {
@@ -165,7 +189,7 @@ final class DepotClock {
     }
 
     /**
-     * A wall clock has leapt ahead of the monotonic one, which may have stood still in a suspension. The bounds stay until the clock
+     * A wall clock has jumped against the monotonic one, which may have stood still in a suspension. The bounds stay until the clock
      * is settled again, so that a clock which was only set ends no attempt that is under way.
      */
     private void doubtLeadsUntil(long nanos) {
@@ -239,7 +263,7 @@ final class DepotClock {
             }
             Lead lead = new Lead(time.micros() - now / 1_000, time.micros() - time.askedNanos() / 1_000, now);
             Lead earlier = leads.get(member);
-            if (earlier != null && lead.leastMicros - earlier.mostMicros > TOLERANCE_MICROS) {
+            if (earlier != null && lead.differsFrom(earlier)) {
                 doubtLeadsUntil(Math.max(time.askedNanos(), earlier.nanos));
             }
             if (leads.isEmpty()) {
@@ -254,7 +278,12 @@ final class DepotClock {
     private void review() {
         int majority = members.size() / 2 + 1;
         boolean checked = isDecided(majority) && isBackedElsewhere(agreement(majority));
-        if (!checked && carriedNanos != null && env.nanos() - carriedNanos < STALE_NANOS) {
+        Lead unmoved = checked || leads.size() < majority ? null : unmoved().orElse(null);
+        if (unmoved != null) {
+            // Or drift would part them in the end. A slow answer would widen the bounds.
+            agreed = unmoved.mostMicros - unmoved.leastMicros < TOLERANCE_MICROS ? unmoved : agreed;
+            return;
+        } else if (!checked && carriedNanos != null && env.nanos() - carriedNanos < STALE_NANOS) {
             return;
         }
         carriedNanos = null;
