@@ -136,8 +136,8 @@ final class DepotClock {
         }
         if (env.nanos() - firstAnswerNanos <= PATIENCE_NANOS) {
             return false;
-        } else if (unmoved().isPresent()) {
-            return true;
+        } else if (unmoved().filter(lead -> !matchesOwn(lead)).isPresent()) {
+            return leads.size() > members.size() / 2;
         }
         boolean witnessed = leads.entrySet().stream().anyMatch(lead -> witnesses(lead.getKey(), lead.getValue()));
         if (witnessed) {
@@ -200,8 +200,12 @@ final class DepotClock {
     }
 
     private boolean witnesses(String member, Lead lead) {
+        return (oneMachine || !onThisMachine.contains(member)) && matchesOwn(lead);
+    }
+
+    private boolean matchesOwn(Lead lead) {
         long own = env.micros();
-        return (oneMachine || !onThisMachine.contains(member)) && within(lead, own) == own;
+        return within(lead, own) == own;
     }
 
     void setMembers(List<ClusterMap.Server> all) {

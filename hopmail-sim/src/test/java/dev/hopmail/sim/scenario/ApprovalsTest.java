@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.ApprovalRequest;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
@@ -27,6 +30,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A device that requires approval acts only on a command that two people stand behind. */
 class ApprovalsTest extends GrantedGrid {
@@ -138,6 +143,61 @@ class ApprovalsTest extends GrantedGrid {
         grid.runSeconds(1);
 
         assertNeedsBoth();
+    }
+
+    @Test
+    void notAfterManyOtherSkipsEither() {
+        AtomicBoolean broken = new AtomicBoolean(true);
+        Consumer<Turn> failing = _ -> {
+            throw new IllegalStateException("broken");
+        };
+        grid.await(grid.client.sender("ops/old").send(CREW, grid.script(turn -> {
+            if (broken.get()) {
+                failing.accept(turn);
+            }
+            turn.effect(close("host-1"));
+        })));
+        String skipped = skipNext();
+        broken.set(false);
+        for (int i = 0; i < Limits.SKIPPED_MESSAGES; i++) {
+            grid.run(failing);
+        }
+        grid.runSeconds(1);
+
+        grid.await(grid.client.resend(CREW, skipped));
+        for (int i = 0; i < Limits.SKIPPED_MESSAGES; i++) {
+            skipNext();
+        }
+        grid.runSeconds(1);
+
+        assertNeedsBoth();
+    }
+
+    private String skipNext() {
+        grid.runSeconds(60);
+        String id = grid.await(grid.client.diagnose(CREW)).failure().id();
+        grid.await(grid.client.skip(CREW, id));
+        return id;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"client:user:bob, been revoked", "client:user:ana, been revoked", "'', no longer counts"})
+    void aBackerWhoHasLostAllSayNoLongerCounts(String revoked, String why) {
+        grid.failure = AttemptException.notSent("no connection");
+        anaAsks(turn -> turn.effect(close("host-1")));
+        approve(bob, waiting().getFirst());
+
+        if (revoked.isEmpty()) {
+            remove("group:desk", "approve", "", "");
+        } else {
+            grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(revoked)));
+            grid.runSeconds(0.5);
+        }
+        grid.failure = null;
+        grid.runSeconds(10);
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.outcomes).singleElement().matches(end -> end.detail().contains(why));
     }
 
     private void assertNeedsBoth() {

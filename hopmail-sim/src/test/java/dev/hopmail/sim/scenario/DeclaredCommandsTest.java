@@ -67,6 +67,36 @@ class DeclaredCommandsTest {
     }
 
     @Test
+    void ofSeveralLimitsTheEarliestCounts() {
+        grid.failure = AttemptException.notSent("no connection");
+        Duration brief = Duration.ofSeconds(2);
+        Duration ample = Duration.ofSeconds(50);
+        record(CLOSE.before(trueTimeIn(2)).within(ample));
+        record(CLOSE.within(brief).before(trueTimeIn(50)));
+        record(CLOSE.within(brief).within(ample).withoutDeadline());
+        record(CLOSE.before(trueTimeIn(2)).before(trueTimeIn(50)).withoutDeadline());
+        DeviceRead read = DeviceRead.at("host-1", GATEWAY, "meter");
+        grid.run(turn -> {
+            turn.read(read.before(trueTimeIn(2)).within(ample));
+            turn.read(read.within(brief).before(trueTimeIn(50)));
+        });
+        mendDeviceAfter(6);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED, EXPIRED, EXPIRED, EXPIRED);
+        assertThat(grid.readings).hasSize(2).noneMatch(DeviceReading::answered);
+    }
+
+    @Test
+    void theDefaultGivesWayToAnInstantAndAMinuteThatWasAskedForDoesNot() {
+        grid.failure = AttemptException.notSent("no connection");
+        record(CLOSE.within(Effect.PATIENCE).before(trueTimeIn(300)));
+        record(CLOSE.before(trueTimeIn(300)));
+        mendDeviceAfter(70);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+    }
+
+    @Test
     void anotherSendersHopPicksNoOtherSubstation() {
         grid.await(grid.client.sender("ops/other").send(Substations.CREW, grid.script(turn -> turn.hop("host-5"))));
         grid.runSeconds(2);

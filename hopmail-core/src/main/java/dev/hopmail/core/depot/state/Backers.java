@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
@@ -11,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requester the client whose own message the recording turn handled. It is empty for any other input, such as another
  *     agent's mail, a source's record or a timer, since whoever approves might be the one who set that off
+ * @param granted those of the approvers who relied on a grant, which may be taken back
  */
-public record Backers(String requester, List<String> approvers) {
-    static final Backers NONE = new Backers("", List.of());
+public record Backers(String requester, List<String> approvers, @Since(9) List<Identity> granted) {
+    static final Backers NONE = new Backers("", List.of(), List.of());
     private static final int NEEDED = 2;
 
     /** For a command that the agent recorded on that input, or null if no client asked for it. */
@@ -26,7 +29,7 @@ public record Backers(String requester, List<String> approvers) {
         // A device's name is enough, since below level 8 its source may have been forgotten while the event waited.
         boolean record = agent.sources.containsKey(sender)
                 || !DeviceNames.deviceOf(sender).isEmpty();
-        return record || Skips.wasResent(agent, input) ? null : new Backers(sender.split("/", 2)[0], List.of());
+        return record || Skips.wasResent(agent, input) ? null : new Backers(sender.split("/", 2)[0], List.of(), List.of());
     }
 
     public int missing() {
@@ -44,9 +47,10 @@ public record Backers(String requester, List<String> approvers) {
         return approvers.contains(approver) ? approver + " has approved it already, and it needs another person" : null;
     }
 
-    Backers with(String approver) {
+    Backers with(String approver, @Nullable Identity byGrant) {
         return new Backers(
                 requester,
-                Stream.concat(approvers.stream(), Stream.of(approver)).toList());
+                Stream.concat(approvers.stream(), Stream.of(approver)).toList(),
+                Stream.concat(granted.stream(), Stream.ofNullable(byGrant)).toList());
     }
 }

@@ -21,6 +21,7 @@ import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import java.util.Locale;
@@ -49,7 +50,7 @@ public final class ClientRules {
                 SourceRules.ingest(rules, agent, ingest, query.ticket().caller());
             case AgentRequest.Close close -> close(agent, close, query.ticket().caller());
             case AgentRequest.Command command ->
-                order(agent, command, query.ticket().caller());
+                order(agent, command, query.ticket());
             case AgentRequest.Look _,
                     AgentRequest.AwaitReply _,
                     AgentRequest.ReadFailure _,
@@ -168,7 +169,8 @@ public final class ClientRules {
                         + "and may be the same message with its keys, sets or numbers spelt otherwise" + next);
     }
 
-    private @Nullable Answer order(Resident agent, AgentRequest.Command command, String operator) {
+    private @Nullable Answer order(Resident agent, AgentRequest.Command command, Ticket ticket) {
+        String operator = ticket.caller();
         if (!agent.orders.contains(command.token())) {
             if (agent.ended) {
                 return retired(agent);
@@ -191,7 +193,7 @@ public final class ClientRules {
             }
             String detail = detail(agent, command);
             OrderEnd.settle(agent, rules.depot());
-            String obstacle = obey(agent, command, operator);
+            String obstacle = obey(agent, command, ticket);
             if (obstacle != null) {
                 if (!rules.follows(OldRule.REFUSALS_FORGOTTEN)) {
                     // Or a late copy could be obeyed after its caller was told that it was refused.
@@ -281,7 +283,7 @@ public final class ClientRules {
                 agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.HANDLED, null);
             }
         } else if (failure.id().equals(id)) {
-            Skips.skip(agent, failure, input, rules.micros, operator);
+            Skips.skip(rules, agent, failure, input, operator);
         } else {
             return agent.name + " is now paused on something else, so nothing was skipped: " + failure.what()
                     + ", with the id " + failure.id();
@@ -298,13 +300,16 @@ public final class ClientRules {
             return "only a message can be sent again, and this was " + kept.what();
         } else if (agent.mailbox().closed() || agent.mailbox().full()) {
             return "the mailbox of " + agent.name + (agent.mailbox().closed() ? " is closed" : " is full");
+        } else if (Skips.hasTooManyMarks(agent)) {
+            return "too many messages have been sent again to " + agent.name + "; let it empty its mailbox first";
         }
         Skips.resend(rules, agent, kept, kept.entry());
         return null;
     }
 
     /** Obeys an order, or says why it cannot. */
-    private @Nullable String obey(Resident agent, AgentRequest.Command command, String operator) {
+    private @Nullable String obey(Resident agent, AgentRequest.Command command, Ticket ticket) {
+        String operator = ticket.caller();
         switch (command.verb()) {
             case MOVE -> {
                 return HopRequestRules.move(rules, agent, command.argument());
@@ -313,7 +318,7 @@ public final class ClientRules {
                 return "this order was refused; look again";
             }
             case APPROVE -> {
-                return effects.approve(agent, command.argument(), operator);
+                return effects.approve(agent, command.argument(), ticket);
             }
             case WITHDRAW -> {
                 return effects.withdraw(agent, command.argument(), operator);

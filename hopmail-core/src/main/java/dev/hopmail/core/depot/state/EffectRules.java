@@ -10,6 +10,7 @@ import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -156,14 +157,15 @@ final class EffectRules {
 
     /** Counts one approval, or says why it cannot. Only the leader knows whether the device requires any. */
     @Nullable
-    String approve(Resident agent, String id, String approver) {
+    String approve(Resident agent, String id, Ticket ticket) {
         Effects.Pending effect = agent.effects.withId(agent.name, id);
         if (effect == null || effect.unknown() || effect.act().read()) {
             return agent.name + " has no command " + id + " that waits; it may have ended already";
         }
-        String objection = effect.backing().objectionTo(approver);
+        String objection = effect.backing().objectionTo(ticket.caller());
         if (objection == null) {
-            agent.effects.replace(effect.approvedBy(approver));
+            boolean kept = Feature.ONE_VERDICT.existsAt(rules.format);
+            agent.effects.replace(effect.approvedBy(ticket.caller(), kept ? ticket.granted() : null));
         }
         return objection;
     }

@@ -4,6 +4,7 @@ import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ public final class Effects {
                     && backing().missing() > 0;
         }
 
-        Pending approvedBy(String approver) {
+        Pending approvedBy(String approver, @Nullable Identity byGrant) {
             return new Pending(
                     number,
                     act,
@@ -139,7 +140,7 @@ public final class Effects {
                     recorded,
                     within,
                     book,
-                    backing().with(approver));
+                    backing().with(approver, byGrant));
         }
 
         /** Empty unless it has been timed without a break. */

@@ -7,6 +7,7 @@ import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +37,8 @@ public final class Skips {
             return describe(id, what, entry == null ? content : contentOf(entry), error);
         }
     }
+
+    private static final int MOST_WITH_MARKS = 1_024;
 
     private Skips() {}
 
@@ -105,7 +108,7 @@ public final class Skips {
     }
 
     /** Takes the {@link #current} failure's input from the agent. */
-    static void skip(Resident agent, Failure failure, Input input, long micros, String operator) {
+    static void skip(Rules rules, Resident agent, Failure failure, Input input, String operator) {
         Entry entry = agent.consume(input);
         if (entry != null) {
             agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.SKIPPED, null);
@@ -118,13 +121,29 @@ public final class Skips {
                 entry,
                 entry == null ? failure.content() : null,
                 failure.error(),
-                micros,
+                rules.micros,
                 operator,
                 false));
+        keepLatest(rules, agent, all);
+    }
+
+    /** Drops the oldest. One that was sent again leaves its mark while it may wait, or its sender would pass for its backer. */
+    private static void keepLatest(Rules rules, Resident agent, List<Kept> all) {
+        boolean mayWait = Feature.ONE_VERDICT.existsAt(rules.format) && agent.mailbox().waiting() > 0;
+        List<Kept> marks = new ArrayList<>();
         while (all.size() > Limits.SKIPPED_MESSAGES || bytes(all) > Limits.SKIPPED_BYTES) {
-            all.removeFirst();
+            Kept oldest = all.removeFirst();
+            if (mayWait && oldest.resent()) {
+                marks.add(new Kept(oldest.id(), oldest.what(), null, null, "", oldest.micros(), oldest.operator(), true));
+            }
         }
-        agent.keepSkipped(List.copyOf(all));
+        marks.addAll(all);
+        agent.keepSkipped(List.copyOf(marks));
+    }
+
+    /** Whether no more may be sent again until its mailbox has been empty. */
+    static boolean hasTooManyMarks(Resident agent) {
+        return agent.skipped.size() > MOST_WITH_MARKS && agent.mailbox().waiting() > 0;
     }
 
     /** Saves a skipped entry at the end of the mailbox, and marks it so that a repeat saves no second one. */
@@ -134,6 +153,11 @@ public final class Skips {
         agent.skipped = agent.skipped.stream()
                 .map(each -> each.id().equals(kept.id()) ? sent : each)
                 .toList();
+        if (Feature.ONE_VERDICT.existsAt(rules.format) && agent.mailbox().waiting() == 0) {
+            // The older marks are of mail that has been handled.
+            agent.keepSkipped(List.copyOf(
+                    agent.skipped.subList(Math.max(0, agent.skipped.size() - Limits.SKIPPED_MESSAGES), agent.skipped.size())));
+        }
         agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.WAITING, null);
         rules.save(agent, entry);
     }

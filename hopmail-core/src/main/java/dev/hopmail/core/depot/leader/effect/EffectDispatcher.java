@@ -356,7 +356,8 @@ public final class EffectDispatcher implements Reviewer {
         for (Effects.Pending effect : agent.effects.newestWhile(queued -> queued.number() > judged)) {
             if (!(offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal)) {
                 continue;
-            } else if (!effect.released()) {
+            }
+            if (!effect.released()) {
                 abandon(agent, effect, false, refusal.why());
             } else if (effect.attempts().withdrawnBy().isEmpty()) {
                 context.propose(new DepotRecord.Withdraw(agent.name, agent.incarnation, effect.number(), refusal.by()));

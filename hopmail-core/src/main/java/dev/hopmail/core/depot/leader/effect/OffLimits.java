@@ -160,6 +160,10 @@ public final class OffLimits {
         } else if (awaitsApproval(effect) && effect.act().deadlineMicros() == 0) {
             return Refuse.because(device + " requires approval, so its command needs a deadline");
         }
+        String lapse = policy().requiresApproval(device) ? Backing.lapse(agent, effect, context.topology()) : null;
+        if (lapse != null) {
+            return Refuse.because(lapse);
+        }
         return unknown.isEmpty() ? null : blocked(agent, effect, bound);
     }
 
