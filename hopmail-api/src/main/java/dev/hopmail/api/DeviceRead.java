@@ -81,7 +81,8 @@ public record DeviceRead(
     /** As {@link Effect#within}. */
     @NeedsLevel(8)
     public DeviceRead within(Duration limit) {
-        return new DeviceRead(connector, device, query, deadline, host, Deadlines.earlier(timeLimit, Objects.requireNonNull(limit)));
+        return new DeviceRead(
+                connector, device, query, deadline, host, Deadlines.earlier(timeLimit, Objects.requireNonNull(limit)));
     }
 
     /** As {@link Effect#before}. */

@@ -695,7 +695,9 @@ final class LiveTurn implements Turn {
         if (effect.unlimited()) {
             return null;
         }
-        return effect.timeLimit() == null && effect.deadline() == null && !storesIds ? Effect.PATIENCE : effect.timeLimit();
+        return effect.timeLimit() == null && effect.deadline() == null && !storesIds
+                ? Effect.PATIENCE
+                : effect.timeLimit();
     }
 
     private long deadlineMicros(@Nullable Instant deadline, @Nullable Duration limit) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
-import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;

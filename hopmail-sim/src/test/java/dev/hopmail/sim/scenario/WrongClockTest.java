@@ -123,7 +123,16 @@ class WrongClockTest {
 
     /** Two of three servers are right, but one of them answers late. Until it does, the other two answers decide nothing. */
     @ParameterizedTest
-    @CsvSource({"60, 45, 1", "45, 45, 1", "30, 45, 1", "60, 45, 8", "-60, -45, 8", "60, 60, 8", "60, 60, 700", "-60, -60, 700"})
+    @CsvSource({
+        "60, 45, 1",
+        "45, 45, 1",
+        "30, 45, 1",
+        "60, 45, 8",
+        "-60, -45, 8",
+        "60, 60, 8",
+        "60, 60, 700",
+        "-60, -60, 700"
+    })
     void aHostAndAServerJumpTogether(int hostMinutes, int serverMinutes, int silentSeconds) {
         List<Long> errors = new ArrayList<>();
         grid.on("timer", turn -> {

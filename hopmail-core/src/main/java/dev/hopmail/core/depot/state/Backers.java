@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     agent's mail, a source's record or a timer, since whoever approves might be the one who set that off
  * @param granted those of the approvers who relied on a grant, which may be taken back
  */
-public record Backers(String requester, List<String> approvers, @Since(9) List<Identity> granted) {
+public record Backers(
+        String requester, List<String> approvers, @Since(9) List<Identity> granted) {
     static final Backers NONE = new Backers("", List.of(), List.of());
     private static final int NEEDED = 2;
 
@@ -29,7 +30,9 @@ public record Backers(String requester, List<String> approvers, @Since(9) List<I
         // A device's name is enough, since below level 8 its source may have been forgotten while the event waited.
         boolean record = agent.sources.containsKey(sender)
                 || !DeviceNames.deviceOf(sender).isEmpty();
-        return record || Skips.wasResent(agent, input) ? null : new Backers(sender.split("/", 2)[0], List.of(), List.of());
+        return record || Skips.wasResent(agent, input)
+                ? null
+                : new Backers(sender.split("/", 2)[0], List.of(), List.of());
     }
 
     public int missing() {

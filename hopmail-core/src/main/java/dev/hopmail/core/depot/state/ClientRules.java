@@ -49,8 +49,7 @@ public final class ClientRules {
             case AgentRequest.Ingest ingest ->
                 SourceRules.ingest(rules, agent, ingest, query.ticket().caller());
             case AgentRequest.Close close -> close(agent, close, query.ticket().caller());
-            case AgentRequest.Command command ->
-                order(agent, command, query.ticket());
+            case AgentRequest.Command command -> order(agent, command, query.ticket());
             case AgentRequest.Look _,
                     AgentRequest.AwaitReply _,
                     AgentRequest.ReadFailure _,

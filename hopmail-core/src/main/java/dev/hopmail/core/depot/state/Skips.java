@@ -129,12 +129,14 @@ public final class Skips {
 
     /** Drops the oldest. One that was sent again leaves its mark while it may wait, or its sender would pass for its backer. */
     private static void keepLatest(Rules rules, Resident agent, List<Kept> all) {
-        boolean mayWait = Feature.ONE_VERDICT.existsAt(rules.format) && agent.mailbox().waiting() > 0;
+        boolean mayWait =
+                Feature.ONE_VERDICT.existsAt(rules.format) && agent.mailbox().waiting() > 0;
         List<Kept> marks = new ArrayList<>();
         while (all.size() > Limits.SKIPPED_MESSAGES || bytes(all) > Limits.SKIPPED_BYTES) {
             Kept oldest = all.removeFirst();
             if (mayWait && oldest.resent()) {
-                marks.add(new Kept(oldest.id(), oldest.what(), null, null, "", oldest.micros(), oldest.operator(), true));
+                marks.add(
+                        new Kept(oldest.id(), oldest.what(), null, null, "", oldest.micros(), oldest.operator(), true));
             }
         }
         marks.addAll(all);
@@ -155,8 +157,8 @@ public final class Skips {
                 .toList();
         if (Feature.ONE_VERDICT.existsAt(rules.format) && agent.mailbox().waiting() == 0) {
             // The older marks are of mail that has been handled.
-            agent.keepSkipped(List.copyOf(
-                    agent.skipped.subList(Math.max(0, agent.skipped.size() - Limits.SKIPPED_MESSAGES), agent.skipped.size())));
+            agent.keepSkipped(List.copyOf(agent.skipped.subList(
+                    Math.max(0, agent.skipped.size() - Limits.SKIPPED_MESSAGES), agent.skipped.size())));
         }
         agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.WAITING, null);
         rules.save(agent, entry);
