@@ -29,18 +29,27 @@ final class Dialler {
     }
 
     static SocketLink dial(NodeLoop loop, String server, String address, int group) {
+        if (!loop.network().rebuffs.admits(address, System.nanoTime())) {
+            SocketLink spared = unused(loop, server, address, group);
+            loop.schedule(NO_SOCKET_NANOS, spared::spare);
+            return spared;
+        }
         TlsConnection connection;
         try {
             connection = over(Sockets.open(), loop);
         } catch (ChannelException noSocket) {
-            // A local channel takes no file descriptor. It is never used, and the link ends as any failed dial does.
-            SocketLink failed = SocketLink.dialled(loop, over(new LocalChannel(), loop), server, address, group);
+            SocketLink failed = unused(loop, server, address, group);
             loop.schedule(NO_SOCKET_NANOS, () -> failed.refuse(Sockets.describe(noSocket)));
             return failed;
         }
         SocketLink link = SocketLink.dialled(loop, connection, server, address, group);
         loop.execute(() -> new Dialler(loop, address, link).start(connection.channel()));
         return link;
+    }
+
+    /** A local channel takes no file descriptor. It is never used, and the link ends as any failed dial does. */
+    private static SocketLink unused(NodeLoop loop, String server, String address, int group) {
+        return SocketLink.dialled(loop, over(new LocalChannel(), loop), server, address, group);
     }
 
     private static TlsConnection over(Channel channel, NodeLoop loop) {
@@ -87,6 +96,7 @@ final class Dialler {
             }
             allRefused &= Sockets.isRefusal(done.cause());
             if (remotes.size() == 1 || link.ended()) {
+                loop.network().rebuffs.unreached(address);
                 link.nobodyListens = allRefused && remotes.size() == 1;
                 link.lost(Sockets.describe(done.cause()));
                 return;

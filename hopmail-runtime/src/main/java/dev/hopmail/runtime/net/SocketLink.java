@@ -254,6 +254,19 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         }
     }
 
+    /** As {@link #refuse}, when one end does not accept who the other is. */
+    private void rebuff(String cause) {
+        if (phase == Phase.DIALLING && network.credentials().identity().role() == Identity.Role.HOST) {
+            network.rebuffs.refused(address, System.nanoTime());
+        }
+        refuse(cause);
+    }
+
+    /** Ends a link that was never dialled. */
+    void spare() {
+        ended("its last dials there were refused, so it waits");
+    }
+
     @Override
     public void ended(String cause) {
         if (phase == Phase.ENDED) {
@@ -318,7 +331,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         }
         // A server still greets it, since the era in its greeting stops one that a restore has shut out.
         if (shunning && network.credentials().identity().role() != Identity.Role.SERVER) {
-            refuse(revocation());
+            rebuff(revocation());
         } else {
             conduit = network.hook().connected(connection, peer.name(), this);
             Greeting.Hello hello =
@@ -396,13 +409,14 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         if (welcome.refusal().isEmpty() && sameEra) {
             phase = Phase.OPEN;
             welcomed = true;
+            network.rebuffs.welcomed(address);
             markDirty();
         } else if (welcome.refusal().isEmpty()) {
             ended("the server is in another era");
         } else if (welcome.routine()) {
             ended(welcome.refusal());
         } else {
-            refuse(welcome.refusal());
+            rebuff(welcome.refusal());
         }
     }
 
@@ -440,7 +454,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         if (Sockets.isRoutine(failure)) {
             lost(Sockets.describe(failure));
         } else {
-            refuse(Sockets.describe(failure));
+            rebuff(Sockets.describe(failure));
         }
     }
 

@@ -235,7 +235,7 @@ public final class DepotLeader implements DepotEvents {
                 context.env(),
                 List.of(departures, effects, unknownOutcomes, alertEvents),
                 List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, clientRequests, tails));
-        holds = new HoldKeeper(context, state, hosts, reviews::mark);
+        holds = new HoldKeeper(context, state, hosts);
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
     }

@@ -10,7 +10,6 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotHolds;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
@@ -39,23 +38,17 @@ public final class HoldKeeper {
     private final DepotHolds holds;
     private final HostSessions hosts;
     private final HoldReports reports;
-    private final Consumer<Resident> review;
     private boolean learning;
-    private boolean reviewedAll;
     private long ticks;
     private long askAt;
     private long spreadAt = FIRST_SPREAD_TICKS;
 
-    /** {@code review} has an agent's commands looked at once the present record has been applied. */
-    public HoldKeeper(
-            GroupContext<DepotRecord> context, DepotState state, HostSessions hosts, Consumer<Resident> review) {
+    public HoldKeeper(GroupContext<DepotRecord> context, DepotState state, HostSessions hosts) {
         this.context = context;
         this.state = state;
         this.holds = state.holds;
         this.hosts = hosts;
-        this.review = review;
         this.reports = new HoldReports(context, state, hosts);
-        this.reviewedAll = holds.version() != 0;
     }
 
     public void call(Identity caller, HoldRequest request, Consumer<Answer> reply) {
@@ -143,14 +136,6 @@ public final class HoldKeeper {
         if (!placed.isEmpty() || !released.isEmpty()) {
             reports.changed(placed, released);
             hosts.sessions().forEach(session -> session.holds.changed(placed, released));
-        }
-        if (!placed.isEmpty() || !reviewedAll) {
-            reviewedAll = holds.version() != 0;
-            for (Resident agent : state.totals.directory.unusual()) {
-                if (agent.effects.size() > 0) {
-                    review.accept(agent);
-                }
-            }
         }
     }
 
