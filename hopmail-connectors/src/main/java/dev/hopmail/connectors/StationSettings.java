@@ -59,6 +59,7 @@ final class StationSettings {
                 url.port() >= 0 ? url.port() : secure ? 19_998 : 2_404,
                 secure ? tls(url) : null,
                 settings.number("common_address", 1, 65_534, 1),
+                settings.number("originator", 0, 255, 0),
                 zone(),
                 settings.flag("time_tags"),
                 Duration.ofMillis(settings.number("timeout_ms", 1, 600_000, 15_000)),

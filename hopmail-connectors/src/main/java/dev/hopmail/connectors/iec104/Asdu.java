@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * With the sequence bit, only the first object has an address, and the others follow on from it.
  */
-record Asdu(int type, int cause, boolean negative, boolean test, int commonAddress, List<Item> items) {
+record Asdu(int type, int cause, boolean negative, boolean test, int originator, int commonAddress, List<Item> items) {
     static final int END_OF_INITIALISATION = 70;
     static final int INTERROGATION = 100;
     static final byte WHOLE_STATION = 20;
@@ -48,12 +48,12 @@ record Asdu(int type, int cause, boolean negative, boolean test, int commonAddre
     record Item(int address, byte[] element) {}
 
     static Asdu of(int type, int cause, int commonAddress, int address, byte[] element) {
-        return new Asdu(type, cause, false, false, commonAddress, List.of(new Item(address, element)));
+        return new Asdu(type, cause, false, false, 0, commonAddress, List.of(new Item(address, element)));
     }
 
     /** The same objects, as an answer. */
     Asdu mirror(int newCause, boolean refused) {
-        return new Asdu(type, newCause, refused, test, commonAddress, items);
+        return new Asdu(type, newCause, refused, test, originator, commonAddress, items);
     }
 
     /** Why the station has not accepted a request, or null if this is no such answer. */
@@ -71,7 +71,7 @@ record Asdu(int type, int cause, boolean negative, boolean test, int commonAddre
         ByteBuf out = Unpooled.buffer()
                 .writeByte(type)
                 .writeByte(items.size())
-                .writeShortLE(cause | (negative ? 0x40 : 0) | (test ? 0x80 : 0))
+                .writeShortLE(cause | (negative ? 0x40 : 0) | (test ? 0x80 : 0) | originator << 8)
                 .writeShortLE(commonAddress);
         items.forEach(item -> out.writeMediumLE(item.address()).writeBytes(item.element()));
         return Arrays.copyOf(out.array(), out.readableBytes());
@@ -99,7 +99,7 @@ record Asdu(int type, int cause, boolean negative, boolean test, int commonAddre
             items.add(new Item(address, new byte[elementBytes]));
             in.readBytes(items.getLast().element());
         }
-        return new Asdu(type, cause & 0x3F, (cause & 0x40) != 0, (cause & 0x80) != 0, commonAddress, items);
+        return new Asdu(type, cause & 0x3F, (cause & 0x40) != 0, (cause & 0x80) != 0, cause >> 8, commonAddress, items);
     }
 
     /** Those of which a message that {@link #decode} refuses reports, or null if it is too malformed to tell. */

@@ -2,7 +2,6 @@ package dev.hopmail.connectors.iec104;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
-import dev.hopmail.api.PointValue;
 import dev.hopmail.api.Spool;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -248,11 +247,10 @@ public final class Iec104 implements Connector {
             if (master == null || !master.ready()) {
                 return CompletableFuture.failedFuture(AttemptException.notSent(station.name() + ": " + noConnection()));
             }
-            PointValue value = master.valueOf(point.name());
-            return CompletableFuture.completedFuture(
-                    value == null
-                            ? Value.refused(station.name() + " has reported nothing at the address " + point.status())
-                            : Value.of(value));
+            Value value = master.read(point);
+            return value == null
+                    ? CompletableFuture.failedFuture(AttemptException.notSent(station.name() + " has yet to answer an interrogation"))
+                    : CompletableFuture.completedFuture(value);
         }
 
         void close() {

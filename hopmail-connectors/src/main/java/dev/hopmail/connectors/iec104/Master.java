@@ -1,6 +1,6 @@
 package dev.hopmail.connectors.iec104;
 
-import dev.hopmail.api.PointValue;
+import dev.hopmail.api.Connector;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Queue;
@@ -18,22 +18,14 @@ final class Master implements Session.Listener {
     /** Commands wait during an interrogation, so a stream of unreadable messages must not keep one running. */
     private static final long REFRESH_PAUSE_NANOS = 5_000_000_000L;
 
-    private enum Interrogation {
-        DUE,
-        RUNNING,
-        OVER
-    }
-
     private final Station station;
     private final Events events;
+    private final Interrogations interrogations;
     private final Reports reports;
     private final Queue<Operation> operations;
     private final Consumer<String> onEnded;
     private final Set<String> complaints = new HashSet<>();
     private @Nullable Session session;
-    private Interrogation interrogation = Interrogation.DUE;
-    /** When the interrogation last showed progress. */
-    private long progressNanos;
     /** Whether a point has changed, by a message that could not be read, since the last interrogation. */
     private boolean outOfDate;
 
@@ -41,7 +33,8 @@ final class Master implements Session.Listener {
     Master(Station station, Events events, Queue<Operation> operations, Consumer<String> onEnded) {
         this.station = station;
         this.events = events;
-        this.reports = new Reports(station, events);
+        this.interrogations = new Interrogations(station);
+        this.reports = new Reports(station, events, interrogations);
         this.operations = operations;
         this.onEnded = onEnded;
     }
@@ -50,13 +43,24 @@ final class Master implements Session.Listener {
         return session != null;
     }
 
+    /** Whether its first interrogation is over. */
     boolean ready() {
-        return session != null && interrogation == Interrogation.OVER;
+        return session != null && (interrogations.complete() || !interrogations.busy());
     }
 
-    @Nullable
-    PointValue valueOf(String point) {
-        return reports.values.get(point);
+    /** Null if the read must be tried again, since an interrogation has yet to show what the point's value is. */
+    Connector.@Nullable Value read(Station.Point point) {
+        Reports.Latest latest = reports.latest(point.name());
+        if (latest == null) {
+            return interrogations.complete()
+                    ? Connector.Value.refused(station.name() + " has reported nothing at the address " + point.status())
+                    : null;
+        } else if (!latest.doubtful() || interrogations.finished() > latest.interrogation()) {
+            return Connector.Value.of(latest.value());
+        } else if (!interrogations.pending()) {
+            interrogations.check();
+        }
+        return null;
     }
 
     @Override
@@ -91,11 +95,12 @@ final class Master implements Session.Listener {
         if (asdu.commonAddress() != station.commonAddress()) {
             complain("sent a message with the common address " + asdu.commonAddress() + ". It is passed over");
         } else if (report != null) {
-            progressNanos = asdu.cause() == Asdu.INTERROGATED ? System.nanoTime() : progressNanos;
             kept = reports.take(report, asdu);
         } else if (asdu.type() == Asdu.END_OF_INITIALISATION) {
-            reports.values.clear();
-            interrogation = Interrogation.DUE;
+            reports.stationRestarted();
+            interrogations.stationRestarted();
+        } else if (asdu.originator() != station.originator()) {
+            complain("answered the originator address " + asdu.originator() + ", which is not this host's. That is passed over");
         } else if (asdu.type() == Asdu.INTERROGATION) {
             interrogationAnswered(asdu);
         } else if (current != null) {
@@ -112,7 +117,7 @@ final class Master implements Session.Listener {
     private CompletableFuture<?> unreadable(byte[] bytes, String complaint) {
         Collection<Station.Point> points = reports.pointsIn(bytes);
         complain(complaint + (points.isEmpty() ? ". It is passed over" : ". Its points' agents get a gap"));
-        outOfDate |= !points.isEmpty() && interrogation == Interrogation.OVER;
+        outOfDate |= !points.isEmpty() && !interrogations.underWay();
         return events.missed(points, "the station " + complaint);
     }
 
@@ -121,9 +126,7 @@ final class Master implements Session.Listener {
         if (refusal != null) {
             complain("refused the interrogation: " + refusal);
         }
-        if (interrogation == Interrogation.RUNNING && (refusal != null || answer.cause() == Asdu.TERMINATION)) {
-            interrogation = Interrogation.OVER;
-        }
+        interrogations.heard(answer);
     }
 
     private void complain(String text) {
@@ -137,18 +140,12 @@ final class Master implements Session.Listener {
         if (live == null) {
             return;
         }
-        if (!operations.isEmpty() && operations.element().review(reports)) {
-            interrogation = Interrogation.DUE;
+        if (!operations.isEmpty()) {
+            operations.element().review(reports, interrogations);
         }
-        if (interrogation == Interrogation.DUE && live.canSend()) {
-            interrogation = Interrogation.RUNNING;
-            outOfDate = false;
-            progressNanos = System.nanoTime();
-            live.send(Asdu.of(
-                    Asdu.INTERROGATION, Asdu.ACTIVATION, station.commonAddress(), 0, new byte[] {Asdu.WHOLE_STATION}));
-        }
+        interrogations.proceed(live);
         for (Operation current = operations.peek(); current != null; current = operations.peek()) {
-            if (ready() && !current.result.isDone()) {
+            if ((current.begun() || !interrogations.busy()) && !current.result.isDone()) {
                 current.proceed(live);
             }
             if (!current.result.isDone()) {
@@ -160,15 +157,18 @@ final class Master implements Session.Listener {
 
     void tick() {
         Operation current = operations.peek();
-        if (session != null && current != null && current.begun() && current.overdue()) {
+        boolean checking = current != null && current.awaitsPosition() && interrogations.underWay();
+        if (session != null && current != null && current.begun() && current.overdue() && !checking) {
             // Otherwise a late answer could pass for the next command's.
             session.abort(current.silence());
-        } else if (interrogation == Interrogation.RUNNING
-                && System.nanoTime() - progressNanos > station.timers().t1().toNanos()) {
+        } else if (interrogations.stalled()) {
             complain("did not finish the interrogation");
-            interrogation = Interrogation.OVER;
-        } else if (outOfDate && ready() && current == null && System.nanoTime() - progressNanos > REFRESH_PAUSE_NANOS) {
-            interrogation = Interrogation.DUE;
+        } else if (outOfDate
+                && current == null
+                && !interrogations.underWay()
+                && interrogations.idleNanos() > REFRESH_PAUSE_NANOS) {
+            outOfDate = false;
+            interrogations.refresh();
         }
         proceed();
     }

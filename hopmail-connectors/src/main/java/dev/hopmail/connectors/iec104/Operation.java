@@ -2,7 +2,8 @@ package dev.hopmail.connectors.iec104;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
-import dev.hopmail.api.PointValue;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ final class Operation {
     private final double value;
     private Phase phase = Phase.WAITING;
     private long sinceNanos = System.nanoTime();
-    private boolean interrogated;
+    private Instant executed = Instant.MAX;
+    /** The last interrogation that was sent before the station had done all that it says it does, or 0 until then. */
+    private long outdated;
 
     /** Throws {@link IllegalArgumentException} for a command that its point cannot take. */
     Operation(Station station, Station.Point point, Station.Control control, Connector.Command command) {
@@ -64,6 +67,7 @@ final class Operation {
         // Its lease, its deadline and the holds, as they are at the last moment.
         if (!command.late()) {
             enter(select ? Phase.SELECTING : Phase.EXECUTING);
+            executed = Instant.now().truncatedTo(ChronoUnit.MILLIS);
             session.send(request);
             return;
         }
@@ -79,10 +83,9 @@ final class Operation {
 
     private Asdu request(int cause, boolean select) {
         byte[] element = control.type().element(value, control.pulse(), select);
-        return Asdu.of(
+        return station.request(
                 type(),
                 cause,
-                station.commonAddress(),
                 control.address(),
                 station.timeTags() ? TimeTag.append(element, command.clock().instant(), station.zone()) : element);
     }
@@ -131,23 +134,38 @@ final class Operation {
         }
     }
 
-    /** Confirms the command if all that it needs has come. Gives whether the station must first be interrogated. */
-    boolean review(Reports reports) {
+    /** Confirms the command if all that it needs has come. */
+    void review(Reports reports, Interrogations interrogations) {
         if (phase != Phase.TERMINATED && (phase != Phase.ACCEPTED || control.terminates())) {
+            return;
+        }
+        outdated = outdated == 0 ? interrogations.sent() : outdated;
+        if (point.status() == 0 || !control.type().switches() || inPosition(reports, interrogations)) {
+            result.complete(new Connector.Result(true, ""));
+        }
+    }
+
+    /** An event may be from before the command, whatever its time says, so it only prompts an interrogation. */
+    private boolean inPosition(Reports reports, Interrogations interrogations) {
+        Reports.Latest latest = reports.latest(point.name());
+        if (latest == null || !(value == 1 ? latest.value().on() : latest.value().off())) {
             return false;
+        } else if (latest.answers() && latest.interrogation() > outdated) {
+            return true;
+        } else if (reports.neverInterrogated(point.name())) {
+            Instant time = latest.value().time();
+            return time != null && !time.isBefore(executed);
         }
-        if (point.status() != 0 && control.type().switches()) {
-            PointValue position = reports.values.get(point.name());
-            if (position == null || !(value == 1 ? position.on() : position.off())) {
-                return false;
-            } else if (reports.mayBeBuffered(position)) {
-                boolean first = !interrogated;
-                interrogated = true;
-                return first;
-            }
+        boolean asked = interrogations.sent() > Math.max(outdated, latest.interrogation());
+        if (!asked && !interrogations.pending() && !overdue()) {
+            interrogations.check();
         }
-        result.complete(new Connector.Result(true, ""));
         return false;
+    }
+
+    /** Whether only the switch's position is missing. */
+    boolean awaitsPosition() {
+        return outdated != 0;
     }
 
     /** What it has waited for in vain. */

@@ -1,50 +1,78 @@
 package dev.hopmail.connectors.iec104;
 
 import dev.hopmail.api.PointValue;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a station has reported on one connection. It keeps each point's latest value, and passes on the events. */
 final class Reports {
-    /** By the point's name. */
-    final Map<String, PointValue> values = new HashMap<>();
+    /**
+     * A point's latest report.
+     *
+     * @param interrogation the last that had been sent when it came
+     * @param answers whether it answers that one. Any other report may have waited in the station's buffer
+     * @param doubtful whether there is a sign that it did
+     */
+    record Latest(PointValue value, long interrogation, boolean answers, boolean doubtful) {}
 
     private final Station station;
     private final Events events;
+    private final Interrogations interrogations;
     private final Map<Integer, Station.Point> byAddress = new HashMap<>();
-    private final Instant begun = Instant.now();
+    private final Map<String, Latest> byPoint = new HashMap<>();
+    private final Set<String> interrogated = new HashSet<>();
 
-    Reports(Station station, Events events) {
+    Reports(Station station, Events events, Interrogations interrogations) {
         this.station = station;
         this.events = events;
+        this.interrogations = interrogations;
         station.points().stream()
                 .filter(point -> point.status() != 0)
                 .forEach(point -> byAddress.put(point.status(), point));
     }
 
-    /** Whether it may be an old event, which the station kept while it had no connection. Or else a clock is wrong. */
-    boolean mayBeBuffered(PointValue report) {
-        return !report.interrogated() && report.time() != null && report.time().isBefore(begun);
+    @Nullable
+    Latest latest(String point) {
+        return byPoint.get(point);
+    }
+
+    /** Whether the station leaves that point out of its interrogations. */
+    boolean neverInterrogated(String point) {
+        return interrogations.complete() && !interrogated.contains(point);
+    }
+
+    void stationRestarted() {
+        byPoint.clear();
     }
 
     /** Completes once the station may forget them. */
     CompletableFuture<?> take(ReportType type, Asdu asdu) {
         List<CompletableFuture<?>> spooled = new ArrayList<>();
+        boolean answers = interrogations.answeredBy(asdu);
+        // An agent that commands on each event would otherwise set off the next with each check of a position.
+        int cause = answers && !interrogations.inFull() ? Asdu.BACKGROUND : asdu.cause();
         for (Asdu.Item item : asdu.items()) {
             Station.Point point = byAddress.get(item.address());
             if (point == null) {
                 continue;
             }
             PointValue now = type.read(point.name(), asdu, item.element(), station.zone());
-            PointValue before = values.put(point.name(), now);
+            boolean doubtful = !now.interrogated()
+                    && (!interrogations.complete() || (now.time() != null && now.time().isBefore(interrogations.sentAt())));
+            Latest before = byPoint.put(point.name(), new Latest(now, interrogations.sent(), answers, doubtful));
+            if (answers) {
+                interrogated.add(point.name());
+            }
             if (!point.agent().isEmpty()) {
-                spooled.add(events.take(point.agent(), now, before, asdu.cause()));
+                spooled.add(events.take(point.agent(), now, before == null ? null : before.value(), cause));
             }
         }
         return CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));

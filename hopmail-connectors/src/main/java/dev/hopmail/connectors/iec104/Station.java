@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name its name in the device register, under which its events are spooled
  * @param createAs the type with which its events create their agents, or empty
+ * @param originator the address by which the host knows its own answers among those to other masters
  * @param timeTags whether commands carry the time, so that the station can refuse a delayed one
  * @param timeout for a select, and again for an execute
  */
@@ -24,12 +25,17 @@ public record Station(
         int port,
         @Nullable Tls tls,
         int commonAddress,
+        int originator,
         ZoneId zone,
         boolean timeTags,
         Duration timeout,
         Timers timers,
         String createAs,
         List<Point> points) {
+    Asdu request(int type, int cause, int address, byte[] element) {
+        return new Asdu(type, cause, false, false, originator, commonAddress, List.of(new Asdu.Item(address, element)));
+    }
+
     /**
      * The standard's parameters.
      *

@@ -80,6 +80,15 @@ final class Iec104Test {
     }
 
     @Test
+    void theCheckOfAPositionRepeatsNoValueToAgents() throws InterruptedException {
+        try (Bench bench = new Bench(station.listen(0), "").ready()) {
+            assertThat(List.of(bench.operate("s1", false), bench.operate("tap", 2))).containsOnly("CONFIRMED");
+
+            assertThat(bench.events).isNotEmpty().noneMatch(PointValue::interrogated);
+        }
+    }
+
+    @Test
     void whatAPointCannotTakeIsNotSent() throws InterruptedException {
         try (Bench bench = new Bench(station.listen(0), "").ready()) {
             assertThat(Stream.of(
@@ -246,8 +255,10 @@ final class Iec104Test {
                         "100 6 0 20",
                         "46 6 1 1 1",
                         "46 6 1 1 0",
+"100 6 0 20",
                         "45 6 2 1 2 1",
                         "45 6 2 1 2 0",
+"100 6 0 20",
                         "50 6 3 2.5 1",
                         "50 6 3 2.5 0",
                         "49 6 4 -300 1",
@@ -257,8 +268,10 @@ final class Iec104Test {
                         "100 6 0 20",
                         "59 6 1 1 1",
                         "59 6 1 1 0",
+"100 6 0 20",
                         "58 6 2 1 2 1",
                         "58 6 2 1 2 0",
+"100 6 0 20",
                         "63 6 3 2.5 1",
                         "63 6 3 2.5 0",
                         "62 6 4 -300 1",

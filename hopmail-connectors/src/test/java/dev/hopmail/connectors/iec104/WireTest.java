@@ -18,6 +18,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 final class WireTest {
     private static final HexFormat HEX = HexFormat.of();
+    private static final String INTERROGATION = "64010600010000000014";
 
     /** A station that a test plays step by step. */
     private static final class Script implements AutoCloseable {
@@ -114,6 +116,12 @@ final class WireTest {
             case "open" -> "03010b00 0100 e90300 01";
             case "travelling" -> "03010b00 0100 e90300 00";
             case "open-invalid" -> "03010b00 0100 e90300 81";
+            case "open-in-2099" -> "1f010300 0100 e90300 01 0000000001 0163";
+            case "refused-to-another" -> "2e014705 0100 010000 01";
+            case "accepted-for-another" -> "2e010705 0100 010000 01";
+            case "shown-open" -> "03011400 0100 e90300 01";
+            case "shown-closed" -> "03011400 0100 e90300 02";
+            case "shown-open-to-another" -> "03011405 0100 e90300 01";
             default -> throw new IllegalArgumentException(step);
         };
     }
@@ -137,8 +145,15 @@ final class WireTest {
         "selected accepted open failed, UNCERTAIN",
         "selected accepted open other-ended, UNCERTAIN",
         "selected accepted open select-ended, UNCERTAIN",
-        "selected accepted travelling open ended, CONFIRMED",
-        "selected accepted ended open, CONFIRMED"
+        "selected accepted open ended, UNCERTAIN",
+        "selected accepted ended open-in-2099, UNCERTAIN",
+        "selected accepted shown-open ended, UNCERTAIN",
+        "selected accepted ended open shown-closed, UNCERTAIN",
+        "selected accepted ended open shown-open-to-another, UNCERTAIN",
+        "selected accepted-for-another open ended shown-open, UNCERTAIN",
+        "selected refused-to-another accepted open ended shown-open, CONFIRMED",
+        "selected accepted travelling open ended shown-open, CONFIRMED",
+        "selected accepted ended open shown-open, CONFIRMED"
     })
     void onlyTheWholeSequenceConfirms(String steps, String outcome) throws IOException, InterruptedException {
         try (Script station = new Script("")) {
@@ -161,7 +176,39 @@ final class WireTest {
             }
 
             assertThat(Bench.outcome(attempt)).startsWith(outcome);
-            assertThat(station.rest()).isEmpty();
+            assertThat(station.rest()).allMatch(frame -> frame.endsWith(INTERROGATION));
+        }
+    }
+
+    @Test
+    void aRefusedInterrogationIsSentAgainAndAReadWaitsForIt() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say("46010400 0100 000000 00");
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            // This word of a restart has crossed that interrogation.
+            station.say("46010400 0100 000000 00");
+            station.say("64014700 0100 000000 14");
+
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)).handle((value, _) -> value).join())
+                    .isNull();
+            station.say(answer("shown-open"));
+            station.say("64010a00 0100 000000 14");
+            assertThat(Objects.requireNonNull(station.bench.read("s1").payload()).as(PointValue.class).off()).isTrue();
+        }
+    }
+
+    @Test
+    void aReadIsNotAnsweredByAnEventThatIsOlderThanTheInterrogation() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say(answer("open-in-2020"));
+            station.bench.nextChange();
+
+            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)).handle((value, _) -> value).join())
+                    .isNull();
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            station.say(answer("shown-closed"));
+            assertThat(Objects.requireNonNull(station.bench.read("s1").payload()).as(PointValue.class).on()).isTrue();
         }
     }
 
