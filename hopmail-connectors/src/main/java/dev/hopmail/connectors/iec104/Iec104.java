@@ -249,7 +249,8 @@ public final class Iec104 implements Connector {
             }
             Value value = master.read(point);
             return value == null
-                    ? CompletableFuture.failedFuture(AttemptException.notSent(station.name() + " has yet to answer an interrogation"))
+                    ? CompletableFuture.failedFuture(
+                            AttemptException.notSent(station.name() + " has yet to answer an interrogation"))
                     : CompletableFuture.completedFuture(value);
         }
 

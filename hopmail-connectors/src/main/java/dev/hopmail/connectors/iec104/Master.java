@@ -100,7 +100,8 @@ final class Master implements Session.Listener {
             reports.stationRestarted();
             interrogations.stationRestarted();
         } else if (asdu.originator() != station.originator()) {
-            complain("answered the originator address " + asdu.originator() + ", which is not this host's. That is passed over");
+            complain("answered the originator address " + asdu.originator()
+                    + ", which is not this host's. That is passed over");
         } else if (asdu.type() == Asdu.INTERROGATION) {
             interrogationAnswered(asdu);
         } else if (current != null) {

@@ -148,7 +148,8 @@ final class Operation {
     /** An event may be from before the command, whatever its time says, so it only prompts an interrogation. */
     private boolean inPosition(Reports reports, Interrogations interrogations) {
         Reports.Latest latest = reports.latest(point.name());
-        if (latest == null || !(value == 1 ? latest.value().on() : latest.value().off())) {
+        if (latest == null
+                || !(value == 1 ? latest.value().on() : latest.value().off())) {
             return false;
         } else if (latest.answers() && latest.interrogation() > outdated) {
             return true;

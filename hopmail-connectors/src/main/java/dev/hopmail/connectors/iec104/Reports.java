@@ -66,7 +66,8 @@ final class Reports {
             }
             PointValue now = type.read(point.name(), asdu, item.element(), station.zone());
             boolean doubtful = !now.interrogated()
-                    && (!interrogations.complete() || (now.time() != null && now.time().isBefore(interrogations.sentAt())));
+                    && (!interrogations.complete()
+                            || (now.time() != null && now.time().isBefore(interrogations.sentAt())));
             Latest before = byPoint.put(point.name(), new Latest(now, interrogations.sent(), answers, doubtful));
             if (answers) {
                 interrogated.add(point.name());

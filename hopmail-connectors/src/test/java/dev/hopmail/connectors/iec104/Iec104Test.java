@@ -82,7 +82,8 @@ final class Iec104Test {
     @Test
     void theCheckOfAPositionRepeatsNoValueToAgents() throws InterruptedException {
         try (Bench bench = new Bench(station.listen(0), "").ready()) {
-            assertThat(List.of(bench.operate("s1", false), bench.operate("tap", 2))).containsOnly("CONFIRMED");
+            assertThat(List.of(bench.operate("s1", false), bench.operate("tap", 2)))
+                    .containsOnly("CONFIRMED");
 
             assertThat(bench.events).isNotEmpty().noneMatch(PointValue::interrogated);
         }
@@ -255,10 +256,10 @@ final class Iec104Test {
                         "100 6 0 20",
                         "46 6 1 1 1",
                         "46 6 1 1 0",
-"100 6 0 20",
+                        "100 6 0 20",
                         "45 6 2 1 2 1",
                         "45 6 2 1 2 0",
-"100 6 0 20",
+                        "100 6 0 20",
                         "50 6 3 2.5 1",
                         "50 6 3 2.5 0",
                         "49 6 4 -300 1",
@@ -268,10 +269,10 @@ final class Iec104Test {
                         "100 6 0 20",
                         "59 6 1 1 1",
                         "59 6 1 1 0",
-"100 6 0 20",
+                        "100 6 0 20",
                         "58 6 2 1 2 1",
                         "58 6 2 1 2 0",
-"100 6 0 20",
+                        "100 6 0 20",
                         "63 6 3 2.5 1",
                         "63 6 3 2.5 0",
                         "62 6 4 -300 1",

@@ -190,11 +190,18 @@ final class WireTest {
             station.say("64014700 0100 000000 14");
 
             assertThat(station.request()).isEqualTo(INTERROGATION);
-            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)).handle((value, _) -> value).join())
+            assertThat(station.bench
+                            .connector
+                            .read(Bench.command("s1", "", () -> false))
+                            .handle((value, _) -> value)
+                            .join())
                     .isNull();
             station.say(answer("shown-open"));
             station.say("64010a00 0100 000000 14");
-            assertThat(Objects.requireNonNull(station.bench.read("s1").payload()).as(PointValue.class).off()).isTrue();
+            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+                            .as(PointValue.class)
+                            .off())
+                    .isTrue();
         }
     }
 
@@ -204,11 +211,18 @@ final class WireTest {
             station.say(answer("open-in-2020"));
             station.bench.nextChange();
 
-            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)).handle((value, _) -> value).join())
+            assertThat(station.bench
+                            .connector
+                            .read(Bench.command("s1", "", () -> false))
+                            .handle((value, _) -> value)
+                            .join())
                     .isNull();
             assertThat(station.request()).isEqualTo(INTERROGATION);
             station.say(answer("shown-closed"));
-            assertThat(Objects.requireNonNull(station.bench.read("s1").payload()).as(PointValue.class).on()).isTrue();
+            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+                            .as(PointValue.class)
+                            .on())
+                    .isTrue();
         }
     }
 
