@@ -162,6 +162,10 @@ public final class Bridge implements Executor, AutoCloseable {
                 settings.takeOver());
     }
 
+    Uses uses(Owner owner) {
+        return new Uses(roster, owner, settings.agent());
+    }
+
     /** Before going on from progress that does not say under which name its records were sent, as that of release 0.6.0. */
     void requireDeclaredPrefix(String progress) throws IOException {
         if (!settings.prefixDeclared()) {

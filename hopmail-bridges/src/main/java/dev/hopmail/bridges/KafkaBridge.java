@@ -161,6 +161,12 @@ public final class KafkaBridge {
                 KafkaSession session = new KafkaSession(
                         bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes, letters);
                 session.requireOwnOffsets(topics);
+                for (String topic : settings.topics()) {
+                    if (!ready && topics.ids().containsKey(topic)) {
+                        bridge.uses(bridge.owner(List.of()))
+                                .claim("kafka " + topics.ids().get(topic), Uses.ALL_TOPICS);
+                    }
+                }
                 noteIds(topics);
                 if (!ready) {
                     ready = true;

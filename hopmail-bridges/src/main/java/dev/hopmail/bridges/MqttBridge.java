@@ -80,6 +80,7 @@ public final class MqttBridge {
     private final MqttBroker broker;
     private final Settings settings;
     private final MqttReading reading;
+    private final Owner owner;
     private final MqttProgress progress;
     private final String topicsKey;
     private AtomicLong waitingBytes = new AtomicLong();
@@ -94,7 +95,8 @@ public final class MqttBridge {
         reading = new MqttReading(settings, broker.clientId());
         List<String> positions = List.of(
                 settings.source(), Objects.toString(settings.position(), ""), Objects.toString(settings.boot(), ""));
-        progress = new MqttProgress(bridge, broker, bridge.owner(positions));
+        owner = bridge.owner(positions);
+        progress = new MqttProgress(bridge, broker, owner);
         bridge.witnessWith(progress::afterStamp);
         // It does not name the broker, whose replacement may have another address.
         topicsKey = "mqtt topics " + broker.clientId();
@@ -121,11 +123,14 @@ public final class MqttBridge {
     /** Runs until the process ends. It fails if the broker refuses it at first, and later connects again and again. */
     public void run(Runnable onReady) throws IOException, InterruptedException {
         bridge.openSidings("mqtt-" + UUID.nameUUIDFromBytes(broker.clientId().getBytes(StandardCharsets.UTF_8)), true);
+        progress.check();
+        claimUse();
         boolean welcome = false;
-        while (true) {
+        for (Duration pause = Duration.ZERO; ; pause = PAUSE) {
             progress.check();
             Connection connection = new Connection();
             try {
+                deliverFromDiskFor(pause);
                 connection.serve(onReady);
             } catch (IOException e) {
                 welcome |= connection.accepted;
@@ -141,7 +146,25 @@ public final class MqttBridge {
                 waitingBytes = new AtomicLong();
             }
             bridge.jammed(false);
-            Thread.sleep(PAUSE);
+        }
+    }
+
+    /** Unnumbered messages go under the client id, which no other use has. */
+    private void claimUse() throws IOException, InterruptedException {
+        if (settings.position() != null) {
+            String filter = settings.source().contains("{topic}")
+                    ? settings.topics().stream().reduce(Uses::widened).orElse(Uses.ALL_TOPICS)
+                    : Uses.ALL_TOPICS;
+            bridge.uses(owner).claim("mqtt " + settings.source(), filter);
+        }
+    }
+
+    /** What waits on disk needs no broker. */
+    private void deliverFromDiskFor(Duration pause) throws InterruptedException {
+        long end = System.nanoTime() + pause.toNanos();
+        for (long left = pause.toNanos(); left > 0; left = end - System.nanoTime()) {
+            bridge.settle(Duration.ofNanos(left));
+            progress.advance();
         }
     }
 

@@ -98,6 +98,11 @@ final class MqttProgress {
      */
     void claim(boolean resumed, boolean subscribedBefore) throws IOException, InterruptedException {
         if (claimed) {
+            // It may have been frozen or cut off, and replaced meanwhile.
+            String found = bridge.roster.get(key);
+            if (!found.equals(inRoster) && (change == null || !found.equals(change.stamp()))) {
+                throw replaced();
+            }
             return;
         }
         String last = inRoster.isEmpty() ? latestInFolder() : inRoster;
@@ -159,9 +164,7 @@ final class MqttProgress {
         if (change != null && change.answer().isDone()) {
             Change done = change;
             if (!RosterNotes.await(done.answer()).equals(done.stamp())) {
-                bridge.requireSameEra();
-                throw new UncheckedIOException(
-                        new IOException("another bridge has started with the client id " + broker.clientId()));
+                throw replaced();
             }
             inRoster = done.stamp();
             change = null;
@@ -170,6 +173,13 @@ final class MqttProgress {
         if (change == null && !waiting.isEmpty()) {
             change = beginChange();
         }
+    }
+
+    /** A restore changes the roster's stamp too, and that is thrown first. */
+    private UncheckedIOException replaced() throws InterruptedException {
+        bridge.requireSameEra();
+        return new UncheckedIOException(
+                new IOException("another bridge has started with the client id " + broker.clientId()));
     }
 
     private Change beginChange() {

@@ -39,6 +39,12 @@ record Owner(
         return cluster + "." + feeds + "." + URLEncoder.encode(prefix, StandardCharsets.UTF_8);
     }
 
+    /** Whether the owner with that id has the same templates. */
+    boolean hasFeedsOf(String id) {
+        Matcher other = ID.matcher(id);
+        return other.matches() && other.group(2).equals(feeds);
+    }
+
     /**
      * Refuses another's progress.
      *
@@ -52,7 +58,7 @@ record Owner(
         }
         Matcher other = ID.matcher(found);
         boolean sameCluster = other.matches() && other.group(1).equals(cluster);
-        if (sameCluster && other.group(2).equals(feeds)) {
+        if (sameCluster && hasFeedsOf(found)) {
             String name = URLDecoder.decode(other.group(3), StandardCharsets.UTF_8);
             throw new IOException(progress + " has delivered under the name " + name
                     + ", and under another its records would take effect again. Give --source-prefix " + name

@@ -180,6 +180,19 @@ class BridgeTest {
     }
 
     @Test
+    void aSourceKeepsItsOrderAcrossTopics(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "other", new Place("trips", "relay-1", 1, null));
+            deliver(bridge, "trip", new Place("trips", "relay-2", 1, null));
+            deliver(bridge, "reading", new Place("readings", "relay-2", 2, null));
+            deliver(bridge, "free", new Place("faults", "relay-3", 1, null));
+            assertThat(sent).containsExactly("other", "free");
+            answerAll(bridge, Receipt.Status.SAVED, null, "");
+            assertThat(sent).containsExactly("other", "free", "trip", "reading");
+        }
+    }
+
+    @Test
     void aRecordKeepsItsDeclarationsOnDisk(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
             setAside(bridge);

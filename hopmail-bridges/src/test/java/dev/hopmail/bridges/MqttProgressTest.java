@@ -100,7 +100,9 @@ class MqttProgressTest {
     @Test
     void aBridgeEndsOnceAnotherHasItsClientId() throws Exception {
         MqttProgress first = start(cluster, "disk", false);
+        first.claim(true, true);
         resume("other");
+        assertThatThrownBy(() -> first.claim(true, true)).hasMessageContaining("another bridge has started");
         assertThatThrownBy(() -> keepOne(first)).hasMessageContaining("another bridge has started");
     }
 

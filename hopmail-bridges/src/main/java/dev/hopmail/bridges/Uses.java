@@ -1,0 +1,118 @@
+package dev.hopmail.bridges;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps two uses of one topic from sharing a source's name. An agent has one mark for each name, so it would take one use's
+ * records for repeats of the other's. The roster has a note for each use, in numbered places.
+ */
+final class Uses {
+    /** The filter of a use whose sources' names do not depend on their topics. */
+    static final String ALL_TOPICS = "#";
+
+    private static final int MOST_KEPT_CHARS = 64;
+
+    /**
+     * @param head what each of its agents' names begins with. It ends in a brace if that is the whole name
+     * @param tail likewise what each ends with
+     * @param filter matches all its topics, and perhaps more
+     */
+    private record Use(String owner, String head, String tail, String filter) {
+        static Use of(String note) {
+            String[] lines = note.split("\n", 4);
+            return new Use(lines[0], lines[1], lines[2], lines[3]);
+        }
+
+        String note() {
+            return String.join("\n", owner, head, tail, filter);
+        }
+
+        boolean mayMeet(Use other) {
+            return (head.startsWith(other.head) || other.head.startsWith(head))
+                    && (tail.endsWith(other.tail) || other.tail.endsWith(tail))
+                    && (filter.equals(other.filter) || MqttBridge.overlap(filter, other.filter));
+        }
+
+        Use covering(Use other) {
+            return new Use(owner, head, tail, widened(filter, other.filter));
+        }
+    }
+
+    private final RosterNotes roster;
+    private final Owner owner;
+    private final String head;
+    private final String tail;
+
+    Uses(RosterNotes roster, Owner owner, String agentTemplate) {
+        this.roster = roster;
+        this.owner = owner;
+        String start = (agentTemplate + "{").substring(0, (agentTemplate + "{").indexOf('{'));
+        boolean constant = start.equals(agentTemplate);
+        String begins = constant ? start + "{" : start;
+        String ends = constant ? "}" + start : agentTemplate.substring(agentTemplate.lastIndexOf('}') + 1);
+        head = begins.substring(0, Math.min(begins.length(), MOST_KEPT_CHARS));
+        tail = ends.substring(Math.max(0, ends.length() - MOST_KEPT_CHARS));
+    }
+
+    /** An MQTT filter that matches all that either does. */
+    static String widened(String one, String other) {
+        if (one.equals(other) && one.length() <= MOST_KEPT_CHARS) {
+            return one;
+        }
+        int same = 0;
+        for (int i = 0; i < Math.min(MOST_KEPT_CHARS, Math.min(one.length(), other.length())); i++) {
+            if (one.charAt(i) != other.charAt(i)) {
+                break;
+            }
+            same = one.charAt(i) == '/' ? i + 1 : same;
+        }
+        return one.substring(0, same) + ALL_TOPICS;
+    }
+
+    /**
+     * Notes this use, or refuses it if another could send one of its agents records under the same names.
+     *
+     * @param naming differs between uses whose sources' names cannot be the same
+     */
+    void claim(String naming, String filter) throws IOException, InterruptedException {
+        String keys = "uses/" + Owner.digest(List.of(naming)) + "/";
+        Use mine = new Use(owner.id(), head, tail, widened(filter, filter));
+        while (true) {
+            List<Use> uses = new ArrayList<>();
+            for (String note; !(note = roster.get(keys + uses.size())).isEmpty(); ) {
+                uses.add(Use.of(note));
+            }
+            int place = (int) uses.stream()
+                    .takeWhile(use -> !owner.hasFeedsOf(use.owner()))
+                    .count();
+            Use before = place < uses.size() ? uses.remove(place) : null;
+            Use next = before == null ? mine : before.covering(mine);
+            if (next.equals(before)) {
+                return;
+            }
+            refuseIfAnyMeets(
+                    mine,
+                    uses.stream()
+                            .filter(use -> before == null || !before.mayMeet(use))
+                            .toList());
+            String expected = before == null ? "" : before.note();
+            if (RosterNotes.await(roster.swap(keys + place, expected, next.note()))
+                    .equals(next.note())) {
+                return;
+            }
+        }
+    }
+
+    private void refuseIfAnyMeets(Use mine, List<Use> others) throws IOException {
+        List<String> met = others.stream().filter(mine::mayMeet).map(Use::owner).toList();
+        if (!met.isEmpty() && met.stream().noneMatch(id -> id.equals(owner.predecessor()))) {
+            throw new IOException("a bridge with other templates has read the same topic under the name "
+                    + owner.prefix() + ", and an agent that gets records from both would take some for repeats."
+                    + " Give this one a name of its own, as in --source-prefix " + owner.prefix() + "/second."
+                    + " If it replaces the other, or no agent gets records from both, give --take-over "
+                    + met.getLast());
+        }
+    }
+}
