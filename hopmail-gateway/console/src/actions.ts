@@ -1,5 +1,5 @@
 import { describe, inDoubt } from "./api";
-import { type Child, el, openDialog } from "./dom";
+import { type Child, display, el, openDialog } from "./dom";
 import type { Caller, Right } from "./model";
 import { may } from "./rights";
 
@@ -9,6 +9,8 @@ export interface Action {
   question: string;
   fields?: Child[];
   danger?: boolean;
+  /** People rely on all of its outcome, so that is shown even if the dialog has been closed. */
+  mustBeRead?: boolean;
   /** Resolves to the words that report success, or to something that the dialog stays open to show. */
   perform: (closed: AbortSignal) => Promise<string | HTMLElement>;
 }
@@ -49,7 +51,9 @@ export function ask(action: Action): void {
     result.textContent = "Sent. Closing this does not stop it.";
     try {
       const outcome = await action.perform(closed.signal);
-      if (typeof outcome === "string" || !dialog.open) {
+      if (typeof outcome !== "string" && !dialog.open && action.mustBeRead) {
+        display(el("h2", "", action.label), el("div", { role: "alert" }, outcome));
+      } else if (typeof outcome === "string" || !dialog.open) {
         toast(typeof outcome === "string" ? outcome : ((outcome.querySelector("p") ?? outcome).textContent ?? ""));
         dialog.close();
       } else {

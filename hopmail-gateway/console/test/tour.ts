@@ -596,6 +596,91 @@ async function holdsADevice(): Promise<void> {
   await see("Nothing is held");
 }
 
+type HoldList = { holds: { rosterHasIt: boolean }[]; complete: boolean };
+
+async function neverCallsAnIncompleteListOfHoldsEmpty(): Promise<void> {
+  await tab("holds");
+  await alter<HoldList>("**/v1/holds", (list) => {
+    list.complete = false;
+  });
+  await see("This list is incomplete");
+  await see("It is not known whether anything is held");
+  assert.equal(await page.getByText("Nothing is held").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await see("Nothing is held");
+}
+
+async function doubtsAHoldThatMayBeMisspeltOrReleased(): Promise<void> {
+  await act("Add a hold", { Device: "tei-4", Reason: "a slip" }, "Check the name: no host is assigned tei-4");
+  await alter<HoldList>("**/v1/holds", ({ holds }) => {
+    for (const hold of holds) {
+      hold.rosterHasIt = false;
+    }
+  });
+  await see("Unconfirmed", "main");
+  assert.equal(await page.locator("main .badge.healthy").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await alter<{ depotsUnconfirmed: number[] }>("**/v1/holds/*", (answer) => {
+    answer.depotsUnconfirmed = [7];
+  });
+  await act("Release", {}, "may refuse commands until they do: 7.");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await see("Nothing is held");
+}
+
+/** As another operator would. */
+async function releaseAllElsewhere(): Promise<void> {
+  await page.evaluate(async () => {
+    const headers = { Authorization: `Bearer ${localStorage.getItem("hopmail-token")}` };
+    for (const { hold } of (await (await fetch("/v1/holds", { headers })).json()).holds) {
+      await fetch(`/v1/holds/${hold.id}`, { method: "DELETE", headers });
+    }
+  });
+}
+
+async function keepsTheStopsDialogUpToDate(): Promise<void> {
+  await confirm("Emergency stop");
+  await see("The hold on everything is in force", "dialog");
+  await releaseAllElsewhere();
+  await see("The hold on everything has been RELEASED", "dialog");
+  await closeDialog();
+}
+
+async function showsAPartlyPendingStopThoughItsDialogWasClosed(): Promise<void> {
+  const regions = await page.evaluate(async () => {
+    const headers = { Authorization: `Bearer ${localStorage.getItem("hopmail-token")}` };
+    const { hosts }: HostPage = await (await fetch("/v1/hosts", { headers })).json();
+    return [...new Set(hosts.map(({ region }) => region))].slice(0, 2);
+  });
+  await alter<Caller>("**/v1/whoami", (caller) => {
+    caller.rights = caller.rights.filter((right) => right !== "hold");
+    caller.grants = regions.map((region) => ({ holder: "client:admin", right: "hold", region, prefix: "" }));
+  });
+  await page.reload();
+  let answer = () => {};
+  const closed = new Promise<void>((resolve) => {
+    answer = resolve;
+  });
+  await page.route("**/v1/holds", async (route) => {
+    const body = await (await route.fetch()).json();
+    await closed;
+    for (const status of body.holds ?? [body]) {
+      status.inForce &&= status.hold.scope.region === regions[0];
+    }
+    await route.fulfill({ json: body });
+  });
+  await confirm("Emergency stop");
+  await closeDialog();
+  answer();
+  await see("The stop is NOT complete", "dialog");
+  await see(`The hold on region ${regions[1]} is PENDING`, "dialog");
+  await closeDialog();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await releaseAllElsewhere();
+  await page.reload();
+  await see("Nothing is held");
+}
+
 async function neverCallsALockedClusterFree(): Promise<void> {
   await tab("locks");
   await see("Nothing is locked");
@@ -728,6 +813,10 @@ try {
     keepsANoteForEachBrokenFeed,
     stopsEverythingWithOneConfirmedClick,
     holdsADevice,
+    neverCallsAnIncompleteListOfHoldsEmpty,
+    doubtsAHoldThatMayBeMisspeltOrReleased,
+    keepsTheStopsDialogUpToDate,
+    showsAPartlyPendingStopThoughItsDialogWasClosed,
     neverCallsALockedClusterFree,
     showsWhatIsKeptAfterAGap,
     keepsAndForgivesSearches,
