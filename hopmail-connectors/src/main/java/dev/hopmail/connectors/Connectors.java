@@ -1,5 +1,7 @@
 package dev.hopmail.connectors;
 
+import java.util.HashMap;
+import java.util.Collection;
 import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.iec104.Iec104;
 import dev.hopmail.connectors.iec104.Station;
@@ -45,6 +47,26 @@ public final class Connectors {
                     .info("{} connectors are for other hosts, such as {}", others.size(), others.getFirst());
         }
         return connectors;
+    }
+
+    /** Checks a whole cluster's settings. A station whose host is not among those would never be dialled. */
+    public static void checkFor(Map<String, String> settings, Collection<String> hosts) {
+        Map<String, Connector> connectors = open(settings);
+        Map<List<String>, String> stations = new HashMap<>();
+        byName(settings).forEach((name, values) -> {
+            if (connectors.get(name) instanceof Iec104) {
+                String host = values.getOrDefault("host", "");
+                String twin = stations.put(List.of(host, values.getOrDefault("station", "")), name);
+                if (!hosts.contains(host)) {
+                    throw new SettingException(
+                            name,
+                            "host",
+                            "is '" + host + "', and no host has that name. Name a host, such as host-0, and not its machine");
+                } else if (twin != null) {
+                    throw new SettingException(name, "station", "is that of " + twin + " too; give each a name of its own");
+                }
+            }
+        });
     }
 
     /** The names of the connectors in {@code settings} that may reach the same devices as one in {@code others}. */

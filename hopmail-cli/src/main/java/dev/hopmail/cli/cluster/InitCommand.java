@@ -75,7 +75,12 @@ public final class InitCommand implements Callable<Integer> {
         List<String> apiNames = MachinesFile.apiNames(
                 machines, old == null ? List.of() : old.authority().apiNames());
         try {
-            Connectors.open(file.connectors());
+            if (old == null) {
+                Connectors.checkFor(file.connectors(), file.map().hosts().stream().map(ClusterMap.Host::name).collect(Collectors.toSet()));
+            } else {
+                // The backup has the hosts.
+                Connectors.open(file.connectors());
+            }
         } catch (SettingException wrong) {
             throw ConnectorFile.locate(wrong, machines);
         }

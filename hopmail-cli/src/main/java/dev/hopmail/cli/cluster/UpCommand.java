@@ -93,8 +93,8 @@ public final class UpCommand implements Callable<Integer> {
         ClusterFolder here = folder.folder();
         boolean isNew = !here.exists();
         if (isNew) {
-            Connectors.open(connectors);
             ClusterMap map = plan();
+            Connectors.checkFor(connectors, map.hosts().stream().map(ClusterMap.Host::name).toList());
             // Checked first, since a cluster keeps its ports once its folder exists.
             for (String address : map.seeds()) {
                 Ports.requireFree(address);

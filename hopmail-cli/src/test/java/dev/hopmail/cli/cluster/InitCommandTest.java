@@ -120,4 +120,25 @@ class InitCommandTest {
         assertThat(DevicesFile.read(ClusterFolder.open(office.resolve("machines/b"))))
                 .isEqualTo(Map.of("host-0", List.of("s1"), "host-1", List.of("s2", "s3")));
     }
+
+    @Test
+    void aStationWhoseHostIsNotInThePlanIsRefused(@TempDir Path temp) throws IOException {
+        Path machines = Files.writeString(temp.resolve("machines.toml"), """
+                machine = [
+                  { name = "a", address = "127.0.0.1", region = "north" },
+                  { name = "b", address = "127.0.0.2", region = "north" },
+                  { name = "c", address = "127.0.0.3", region = "north" },
+                  { name = "edge", region = "north", hosts = 1 },
+                ]
+                [connectors.rtu]
+                url = "iec104://127.0.0.1"
+                host = "edge"
+                station = "rtu-7"
+                agent = "bay"
+                points.trip = { status = 2001 }
+                """);
+
+        assertThat(Run.in(temp.resolve("office"), "init", machines.toString()).failed())
+                .contains("'edge', and no host has that name");
+    }
 }

@@ -95,6 +95,10 @@ public record Kit(
             throw new IllegalArgumentException(
                     "a drill and the cluster in use cannot share " + into.path() + "; give another --dir");
         }
+        Set<String> present = earlier.map().hosts().stream()
+                .map(ClusterMap.Host::name)
+                .filter(host -> into.exists() && into.hasCredentials(host))
+                .collect(Collectors.toSet());
         for (Map.Entry<String, Map<String, byte[]>> identity : credentials.entrySet()) {
             for (String part : FILES) {
                 PrivateFiles.replace(
@@ -122,6 +126,13 @@ public record Kit(
         Set<String> own =
                 earlier.connectors().keySet().stream().map(Kit::connectorOf).collect(Collectors.toSet());
         connectors.keySet().removeIf(setting -> own.contains(connectorOf(setting)));
+        if (!present.isEmpty()) {
+            // Any other may have been deleted here, and would take a station's events from its new host.
+            connectors.keySet().removeIf(setting -> {
+                String host = file.connectors().getOrDefault(connectorOf(setting) + ".host", "");
+                return !credentials.containsKey(host) || present.contains(host);
+            });
+        }
         connectors.putAll(earlier.connectors());
         into.write(new ClusterFile(
                 merged.replacingAfter(map.replaceAfterSeconds())

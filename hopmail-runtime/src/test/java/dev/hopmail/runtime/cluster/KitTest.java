@@ -41,13 +41,13 @@ class KitTest {
     }
 
     @Test
-    void aConnectorOfItsOwnIsKeptAsAWhole() throws IOException {
+    void noSettingOrConnectorThatItHasDeletedComesBack() throws IOException {
         machine.write(new ClusterFile(machine.map(), Map.of("gear.url", "http://own/")));
 
         join();
 
         assertThat(machine.read().connectors())
-                .isEqualTo(Map.of("gear.url", "http://own/", "meter.url", "http://meter/"));
+                .isEqualTo(Map.of("gear.url", "http://own/"));
     }
 
     @Test
