@@ -118,6 +118,12 @@ final class SourceEntry {
                         record.agent()
                                 + " may have had this record from another host, or before its source declared its epochs;"
                                 + " see: hopmail sources " + record.agent());
+            case OVERTAKEN ->
+                new Receipt(
+                        Receipt.Status.UNKNOWN,
+                        position(),
+                        Problem.TOO_OLD,
+                        record.agent() + " has had later events of this device from another host");
             case RETIRED ->
                 new Receipt(Receipt.Status.REFUSED, position(), Problem.RETIRED, record.agent() + " has retired");
         };

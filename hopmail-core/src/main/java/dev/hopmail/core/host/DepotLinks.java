@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -84,6 +86,7 @@ final class DepotLinks {
     private final List<Line> lines = new ArrayList<>();
     private Consumer<District> onDistrict = _ -> {};
     private LongSupplier eventsLost = () -> 0;
+    private LongSupplier backlogs = () -> DeviceMask.NONE;
     private Supplier<String> unreachable = () -> "";
     private @Nullable District district;
     private @Nullable Link seed;
@@ -135,7 +138,8 @@ final class DepotLinks {
         askSeed();
     }
 
-    void reportDevices(LongSupplier lost, Supplier<String> outOfReach) {
+    void reportDevices(LongSupplier lost, Supplier<String> outOfReach, LongSupplier waiting) {
+ backlogs = waiting;
         eventsLost = lost;
         unreachable = outOfReach;
     }
@@ -421,7 +425,8 @@ final class DepotLinks {
                 line.restBeats > 0 && !line.led,
                 line.quiet ? Math.max(0, line.restBeats) : 0,
                 eventsLost.getAsLong(),
-                unreachable.get());
+                unreachable.get(),
+ line.link != null && Feature.KNOWN_SPOOLS.existsAt(line.link.level()) ? backlogs.getAsLong() : DeviceMask.NONE);
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

@@ -123,7 +123,7 @@ public final class Host implements Node {
         this.performer =
                 new Performer(context, endedBoots, confirmations, commandLeases, interlock, readings, this::send);
         this.inlets = new Inlets(env, name, connectors, spool);
-        depotLinks.reportDevices(inlets::eventsLost, inlets::unreachable);
+        depotLinks.reportDevices(inlets::eventsLost, inlets::unreachable, inlets::backlogs);
         this.description = new Description(env, fleet, this::inSession);
     }
 

@@ -149,6 +149,11 @@ final class Inlets {
         List.copyOf(pending.keySet()).forEach(this::expire);
     }
 
+    /** As {@link EventSpool#backlogs}. */
+    long backlogs() {
+        return spool.backlogs();
+    }
+
     /** As {@link EventSpool#lost}. */
     long eventsLost() {
         return spool.lost();

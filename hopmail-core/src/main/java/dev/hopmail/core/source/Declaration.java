@@ -8,29 +8,34 @@ import dev.hopmail.core.codec.Since;
  * @param countsFrom the first position of a counter that rises by one, or {@link #NO_COUNTER}
  * @param formerName for a device's events, the name under which their host sent them below level 8. Otherwise empty
  * @param onlyAfterJump a record is saved, but delivered only if the counter has jumped just before it
+ * @param standby a host reports a device by a grant, and not as the register's. The leader that takes the call sets it
  */
 @Since(8)
-public record Declaration(Epoch epoch, long countsFrom, String formerName, boolean onlyAfterJump) {
+public record Declaration(Epoch epoch, long countsFrom, String formerName, boolean onlyAfterJump, @Since(9) boolean standby) {
     public static final long NO_COUNTER = -1;
-    public static final Declaration NEVER_RESTARTS = new Declaration(Epoch.ONLY, NO_COUNTER, "", false);
+    public static final Declaration NEVER_RESTARTS = new Declaration(Epoch.ONLY, NO_COUNTER, "", false, false);
 
     public Declaration in(Epoch other) {
-        return new Declaration(other, countsFrom, formerName, onlyAfterJump);
+        return new Declaration(other, countsFrom, formerName, onlyAfterJump, standby);
     }
 
     public Declaration counting(long first) {
         if (first < 0) {
             throw new IllegalArgumentException("a counter begins at 0 or above, not at " + first);
         }
-        return new Declaration(epoch, first, formerName, onlyAfterJump);
+        return new Declaration(epoch, first, formerName, onlyAfterJump, standby);
     }
 
     public Declaration formerly(String name) {
-        return new Declaration(epoch, countsFrom, name, onlyAfterJump);
+        return new Declaration(epoch, countsFrom, name, onlyAfterJump, standby);
     }
 
     public Declaration deliveredOnlyAfterJump() {
-        return new Declaration(epoch, countsFrom, formerName, true);
+        return new Declaration(epoch, countsFrom, formerName, true, standby);
+    }
+
+    public Declaration byStandby(boolean granted) {
+        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, granted);
     }
 
     /** At least its encoded size. */

@@ -19,5 +19,8 @@ public enum Fate {
     UNPROVEN,
     /** It was not saved, since it may have come before its source declared its epochs or took its device's name. */
     @Since(value = 7, earlier = "DOUBTFUL")
-    REPORTED_ELSEWHERE
+    REPORTED_ELSEWHERE,
+    /** It was not saved, since another host's spool has delivered later events of its device. */
+    @Since(value = 9, earlier = "DOUBTFUL")
+    OVERTAKEN
 }

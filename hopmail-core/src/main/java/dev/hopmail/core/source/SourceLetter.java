@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A source's record on its way to its agent. Its sender computes the {@code digest} of its content and time, so no member need.
  *
  * @param passesOne whether a record just before it was given up
- * @param sighting only for a spooled event that has its device's time
+ * @param sighting only for a spooled event
  */
 public record SourceLetter(
         long position,

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an agent stores of one source. From level 8 that is its {@code progress} and a spool's {@code tail}, and all else is empty. A mark from before has
+ * What an agent stores of one source. From level 8 that is its {@code progress} and a spool's {@code tail} and {@code feeder}, and all else is empty. A mark from before has
  * only the other components, which {@code compat.Format7Mark} explains, until its source next writes it.
  */
 public record SourceMark(
@@ -21,7 +21,8 @@ public record SourceMark(
         @Since(7) long oldestMicros,
         @Since(7) @Nullable DeviceTrace trace,
         @Since(8) @Nullable Progress progress,
-        @Since(9) @Nullable EventTail tail) {
+        @Since(9) @Nullable EventTail tail,
+ @Since(9) @Nullable Feeder feeder) {
     /** Below every position. */
     public static final long NONE = -1;
 
@@ -31,12 +32,12 @@ public record SourceMark(
     private static final int OBJECT_BYTES = 160;
 
     public static SourceMark of(Progress progress) {
-        return of(progress, null);
+        return of(progress, null, null);
     }
 
-    public static SourceMark of(Progress progress, @Nullable EventTail tail) {
+    public static SourceMark of(Progress progress, @Nullable EventTail tail, @Nullable Feeder feeder) {
         return new SourceMark(
-                Samples.NONE.entries(), false, 0, false, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, progress, tail);
+                Samples.NONE.entries(), false, 0, false, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, progress, tail, feeder);
     }
 
     /** Its progress. That of a mark from before level 8 is the one epoch of a source that names none. */
@@ -70,6 +71,7 @@ public record SourceMark(
     public long extraBytes() {
         return Math.max(0L, (progress == null ? kept.length : progress.bytes()) - LEAST_COUNTED_BYTES)
                 + (tail == null ? 0 : tail.bytes())
+                + (feeder == null ? 0 : feeder.bytes())
                 + stretches.length
                 + (trace == null ? 0 : trace.bytes())
                 + (long) Long.BYTES * holes.length;

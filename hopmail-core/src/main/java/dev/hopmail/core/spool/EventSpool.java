@@ -1,5 +1,6 @@
 package dev.hopmail.core.spool;
 
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Spool;
@@ -138,23 +139,16 @@ public final class EventSpool {
         return context.usage().lost;
     }
 
-    /** The devices of which it may have an event or a gap that is not settled. */
-    public Set<String> waitingDevices() {
-        Set<String> devices = new TreeSet<>();
+    /** The {@link DeviceMask} of the devices that have a backlog. A queue whose files have yet to be read may be any's. */
+    public long backlogs() {
+        long mask = DeviceMask.NONE;
         for (SpoolQueue queue : queues.values()) {
-            QueueName name = queue.name();
-            if (name != null && queue.holdsAny()) {
-                devices.add(name.device());
+            if (queue.hasBacklog()) {
+                QueueName name = queue.name();
+                mask |= name == null ? DeviceMask.ALL : DeviceMask.of(name.device());
             }
         }
-        return devices;
-    }
-
-    /** Whether it has read enough of its folder for {@link #waitingDevices} to name them all. */
-    public boolean knowsItsDevices() {
-        return early == null
-                && unreadable == null
-                && queues.values().stream().noneMatch(queue -> queue.name() == null && queue.holdsAny());
+        return mask;
     }
 
     private void offer(Offer offer) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends a queue's records from its oldest segment on, and deletes each segment once all of it is settled. */
 final class SpoolForwarder {
     private static final long IDLE_NANOS = 10_000_000_000L;
+    private static final long LAG_MICROS = 1_000_000;
     private static final int LETTER_BYTES = 40;
     private static final int READS_BEFORE_GAP = 3;
     private static final String UNREADABLE = "its host's spool cannot be read, so its events are late or lost";
@@ -50,6 +51,10 @@ final class SpoolForwarder {
     private int windowBytes;
 
     private @Nullable Segment damageTold;
+    /** No record that it has yet to settle was taken before then. */
+    private long frontMicros;
+
+    private boolean caughtUp;
     private boolean busy;
     private boolean watchingIdle;
 
@@ -81,7 +86,18 @@ final class SpoolForwarder {
         return busy || unwritten != null || (oldest != null && (files.segments.size() > 1 || readBytes < oldest.bytes));
     }
 
+    /** Whether a record has waited for longer than a busy device's do on a sound line. */
+    boolean lags() {
+        return hasWork() && Math.abs(context.micros() - frontMicros) > LAG_MICROS;
+    }
+
     void proceed() {
+        frontMicros = caughtUp ? context.micros() : frontMicros;
+        advance();
+        caughtUp = !hasWork();
+    }
+
+    private void advance() {
         while (!busy) {
             Segment oldest = files.segments.peek();
             if (!unsettled.isEmpty()) {
@@ -211,6 +227,7 @@ final class SpoolForwarder {
     }
 
     private void send() {
+        frontMicros = unsettled.element().takenMicros();
         busy = true;
         List<CompletableFuture<Boolean>> sent = new ArrayList<>();
         int bytes = 0;

@@ -131,6 +131,11 @@ final class SpoolQueue {
         return !loaded || lost > 0 || beingWritten != null || !offers.isEmpty() || forwarder.hasWork();
     }
 
+    /** Whether more waits than the events of the last moment. */
+    boolean hasBacklog() {
+        return !loaded || lost > 0 || forwarder.lags();
+    }
+
     /** Deletes its files, if it has nothing left to do. Then it must not be used again. */
     boolean giveBack() {
         if (holdsAny() || !files.holdsNothing() || !unfinished.isEmpty() || (doubt != null && name() != null)) {

@@ -88,7 +88,7 @@ record SpooledEvent(
     Sighting sighting() {
         return kind == Kind.TIMED_EVENT || kind == Kind.UNIQUE_EVENT
                 ? new Sighting(digest(), takenMicros, kind == Kind.UNIQUE_EVENT)
-                : null;
+                : isNotice() ? null : new Sighting(Sighting.NO_DIGEST, takenMicros, false);
     }
 
     byte[] encode(String file, int level) {

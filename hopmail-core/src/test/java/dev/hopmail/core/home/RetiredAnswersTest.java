@@ -47,6 +47,7 @@ class RetiredAnswersTest {
                 0,
                 null,
                 null,
+                null,
                 null);
         names.put(new HomeItem.Name("feeder", new Location("host-0", 4, 1), "dispatcher", 1)
                 .retiredWith(IntStream.range(0, devices)

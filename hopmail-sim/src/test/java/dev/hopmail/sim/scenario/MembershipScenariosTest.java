@@ -182,7 +182,8 @@ class MembershipScenariosTest {
                         false,
                         0,
                         0,
-                        ""));
+                        "",
+                        0));
                 link.send(frame);
             }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.host.RemovedSpools;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.Problem;
@@ -129,6 +130,7 @@ public final class DepotLeader implements DepotEvents {
     private final Distributions distributions;
     private final Desk desk;
     private final DeviceRights deviceRights;
+    private final RemovedSpools removedSpools;
     private final Router router;
     private final OutboxSender outboxes;
     private final EarlyDelivery earlyDelivery;
@@ -191,6 +193,7 @@ public final class DepotLeader implements DepotEvents {
         this.distributions = distributions;
         desk = new Desk(context);
         deviceRights = new DeviceRights(context, mapCheck);
+        removedSpools = new RemovedSpools(context, state);
         router = new Router(context, state, hints, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);
@@ -660,6 +663,7 @@ public final class DepotLeader implements DepotEvents {
 
     public void tick() {
         deviceRights.tick();
+        removedSpools.tick();
         router.tick();
         earlyDelivery.tick();
         hosts.tick();

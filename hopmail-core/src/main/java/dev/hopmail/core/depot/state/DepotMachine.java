@@ -105,6 +105,7 @@ public final class DepotMachine {
             case DepotRecord.LearnHolds news -> rules.state.holds.learn(news, rules.events);
             case DepotRecord.NoteUnknown note ->
                 note.outcomes().forEach(outcome -> rules.state.unknownOutcomes.add(outcome, rules.events));
+            case DepotRecord.EndSpool end -> SpooledLetters.hostRemoved(rules, end);
             case DepotRecord.ForgetUnknown(String id) -> rules.state.unknownOutcomes.remove(id);
         }
     }

@@ -257,4 +257,9 @@ public sealed interface DepotRecord {
     @Tag(124)
     @Since(8)
     record ForgetUnknown(String id) implements DepotRecord {}
+
+    /** The host whose spool has last fed that source of the agent has been removed. */
+    @Tag(166)
+    @Since(9)
+    record EndSpool(String agent, String source, String host) implements DepotRecord {}
 }

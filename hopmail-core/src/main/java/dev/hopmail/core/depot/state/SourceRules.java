@@ -64,6 +64,8 @@ public final class SourceRules {
             Fate fate = source.judge(letter);
             if (fate == null && agent.mailbox().closed() && source.conflict() == null) {
                 fate = Fate.RETIRED;
+            } else if (fate == null && spooled.isOvertaken(letter, rules.micros)) {
+                fate = Fate.OVERTAKEN;
             } else if (fate == null) {
                 hindrance = begun ? null : begin(agent, ingest, source);
                 if (hindrance != null) {
@@ -71,6 +73,10 @@ public final class SourceRules {
                 }
                 begun = true;
                 Payload payload = source.saved(letter, ingest.era()) ? spooled.payloadOf(letter, rules.micros) : null;
+                Payload gap = spooled.gapBefore(letter, payload, rules.micros);
+                if (gap != null) {
+                    save(rules, agent, ingest, letter, gap);
+                }
                 fate = payload == null ? Fate.SAVED : save(rules, agent, ingest, letter, payload);
             }
             fates.add(fate);
@@ -79,7 +85,7 @@ public final class SourceRules {
         if (mark != null && !rules.follows(OldRule.NAMES_PASS_FOR_BOOTS) && beginsAlone(agent, ingest)) {
             mark = SourceMark.of(mark.current().standingAlone());
         }
-        keep(agent, ingest, mark == null ? null : SourceMark.of(mark.current(), spooled.tail()));
+        keep(agent, ingest, mark == null ? null : SourceMark.of(mark.current(), spooled.tail(), spooled.feeder()));
         return new AgentAnswer.Ingested(fates, hindrance, source.gaps());
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.source.Feeder;
 import dev.hopmail.api.EventGap;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.AgentRequest;
@@ -12,34 +14,99 @@ import dev.hopmail.core.source.TailMatcher;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Leaves out those letters of one call that another spool has brought. Letters have sightings only from level 9. */
+/**
+ * Leaves out those letters of one call that another spool has brought or overtaken, and tells the agent when its device has
+ * changed host. Letters have sightings only from level 9.
+ */
 final class SpooledLetters {
+    private static final String MOVED = "the device has gone to another host, and its last host's spool may have had more";
+    private static final String REMOVED = "its host has been removed, and that host's spool may have had more";
+
     private final AgentRequest.Ingest ingest;
     private final @Nullable EventTail before;
     private @Nullable TailMatcher matcher;
+    private @Nullable Feeder feeder;
 
     SpooledLetters(AgentRequest.Ingest ingest, @Nullable SourceMark mark) {
         this.ingest = ingest;
         before = mark == null ? null : mark.tail();
+        feeder = mark == null ? null : mark.feeder();
+    }
+
+    private String host() {
+        return ingest.declaration().formerName().split("/", 2)[0];
+    }
+
+    private Feeder fedFromHere() {
+        return Objects.requireNonNullElse(feeder, Feeder.NONE).fedBy(host(), ingest.declaration().standby());
+    }
+
+    /** For a letter whose position is new. */
+    boolean isOvertaken(SourceLetter letter, long nowMicros) {
+        Sighting sighting = letter.sighting();
+        return feeder != null && sighting != null && fedFromHere().hasOvertaken(sighting.takenMicros(), nowMicros);
+    }
+
+    /** Notes a letter that is saved. Gives the gap that must come before {@code payload}, which is what the agent gets for it. */
+    @Nullable
+    Payload gapBefore(SourceLetter letter, @Nullable Payload payload, long nowMicros) {
+        Sighting sighting = letter.sighting();
+        if (feeder == null && sighting == null) {
+            return null;
+        }
+        boolean moved = feeder != null && feeder.handsOverTo(host(), ingest.declaration().standby());
+        feeder = sighting == null ? fedFromHere() : fedFromHere().delivered(Math.min(sighting.takenMicros(), nowMicros));
+        if (!moved) {
+            return null;
+        }
+        Payload gap = gap(ingest.source(), MOVED);
+        return payload != null && payload.kind().equals(gap.kind()) ? null : gap;
+    }
+
+    private static Payload gap(String source, String cause) {
+        return Payload.of(new EventGap(DeviceNames.deviceOf(source), 0, cause));
+    }
+
+    /** Tells the agent, unless it has heard or another host has fed it since. */
+    static void hostRemoved(Rules rules, DepotRecord.EndSpool end) {
+        Resident agent = rules.state.agent(end.agent());
+        SourceMark mark = agent == null ? null : agent.sources.get(end.source());
+        Feeder last = mark == null ? null : mark.feeder();
+        if (agent != null && mark != null && last != null && last.host().equals(end.host())) {
+            rules.state.edit(agent);
+            agent.markSource(end.source(), SourceMark.of(mark.current(), mark.tail(), last.removed()));
+            if (!agent.mailbox().closed()) {
+                rules.save(
+                        agent,
+                        new Entry.Letter(
+                                "@" + end.source(), agent.mailbox().nextNumber(), rules.micros, gap(end.source(), REMOVED), null));
+            }
+            rules.state.recount(agent);
+        }
+    }
+
+    @Nullable
+    Feeder feeder() {
+        return feeder;
     }
 
     /** For a letter whose position is new: what the agent gets for it, if anything. */
     @Nullable
     Payload payloadOf(SourceLetter letter, long nowMicros) {
         Sighting sighting = letter.sighting();
-        if (sighting == null) {
+        if (sighting == null || sighting.digest() == Sighting.NO_DIGEST) {
             return letter.payload();
         }
         if (matcher == null) {
             matcher = new TailMatcher(
                     Objects.requireNonNullElse(before, EventTail.NONE),
-                    ingest.declaration().formerName().split("/", 2)[0],
+host(),
                     ingest.declaration().epoch().boot());
         }
         return switch (matcher.judge(sighting, letter.micros(), nowMicros)) {
             case NEW -> letter.payload();
             case LEFT_OUT -> null;
-            case DOUBTFUL -> Payload.of(new EventGap(DeviceNames.deviceOf(ingest.source()), 0, TailMatcher.CAUSE));
+            case DOUBTFUL -> gap(ingest.source(), TailMatcher.CAUSE);
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
@@ -62,8 +63,22 @@ public final class DeviceRights {
     /** Passes on a call that the desk has admitted, unless it has events of a device that is not its caller's. */
     public void admit(Identity caller, Envelope envelope, Desk desk, Consumer<Envelope> route) {
         if (!(envelope.body() instanceof Body.Query(Ticket ticket, AgentRequest.Ingest ingest))
-                || !SourceChecks.needsRegister(caller, ingest.source(), context.topology())) {
+                || DeviceNames.deviceOf(ingest.source()).isEmpty()) {
             route.accept(envelope);
+            return;
+        } else if (!SourceChecks.needsRegister(caller, ingest.source(), context.topology())) {
+            Body granted = new Body.Query(ticket, ingest.as(ingest.source(), ingest.declaration().byStandby(true)));
+            route.accept(
+                    context.env().levels().has(Feature.KNOWN_SPOOLS)
+                            ? new Envelope(
+                                    envelope.to(),
+                                    envelope.seek(),
+                                    envelope.via(),
+                                    envelope.legs(),
+                                    envelope.forwards(),
+                                    envelope.missed(),
+                                    granted)
+                            : envelope);
             return;
         }
         check(caller.name(), DeviceNames.deviceOf(ingest.source()), ingest.bytes(), refusal -> {

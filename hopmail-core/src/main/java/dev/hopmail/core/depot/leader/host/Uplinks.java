@@ -237,6 +237,7 @@ public final class Uplinks {
             uplink.recount();
             uplink.codeLateSeconds = beat.codeLateSeconds();
             uplink.eventsLost = beat.eventsLost();
+            uplink.spooling = beat.spooling();
             uplink.unreachable = beat.unreachable();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();

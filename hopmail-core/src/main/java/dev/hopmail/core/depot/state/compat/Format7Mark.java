@@ -79,13 +79,14 @@ record Format7Mark(
                 oldestMicros,
                 trace,
                 null,
+                null,
                 null);
     }
 
     /** Leaves out all that format 6 cannot hold. */
     SourceMark storedInFormat6() {
         return new SourceMark(
-                kept, gapped, newestMicros, reused, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, null, null);
+                kept, gapped, newestMicros, reused, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, null, null, null);
     }
 
     private static Format7Mark emptySince(long micros) {

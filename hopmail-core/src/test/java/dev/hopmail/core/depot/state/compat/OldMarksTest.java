@@ -74,7 +74,7 @@ class OldMarksTest implements Deduplicator.Marks {
     private static String told(Fate fate) {
         return switch (fate) {
             case UNPROVEN -> " DUPLICATE";
-            case DOUBTFUL, REPORTED_ELSEWHERE -> " TOO_OLD";
+            case DOUBTFUL, REPORTED_ELSEWHERE, OVERTAKEN -> " TOO_OLD";
             default -> " " + fate;
         };
     }
