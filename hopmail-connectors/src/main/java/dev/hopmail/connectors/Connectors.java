@@ -1,12 +1,12 @@
 package dev.hopmail.connectors;
 
-import java.util.HashMap;
-import java.util.Collection;
 import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.iec104.Iec104;
 import dev.hopmail.connectors.iec104.Station;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -61,9 +61,11 @@ public final class Connectors {
                     throw new SettingException(
                             name,
                             "host",
-                            "is '" + host + "', and no host has that name. Name a host, such as host-0, and not its machine");
+                            "is '" + host
+                                    + "', and no host has that name. Name a host, such as host-0, and not its machine");
                 } else if (twin != null) {
-                    throw new SettingException(name, "station", "is that of " + twin + " too; give each a name of its own");
+                    throw new SettingException(
+                            name, "station", "is that of " + twin + " too; give each a name of its own");
                 }
             }
         });

@@ -76,7 +76,9 @@ public final class InitCommand implements Callable<Integer> {
                 machines, old == null ? List.of() : old.authority().apiNames());
         try {
             if (old == null) {
-                Connectors.checkFor(file.connectors(), file.map().hosts().stream().map(ClusterMap.Host::name).collect(Collectors.toSet()));
+                Connectors.checkFor(
+                        file.connectors(),
+                        file.map().hosts().stream().map(ClusterMap.Host::name).collect(Collectors.toSet()));
             } else {
                 // The backup has the hosts.
                 Connectors.open(file.connectors());

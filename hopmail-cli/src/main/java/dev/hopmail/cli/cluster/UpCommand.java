@@ -94,7 +94,8 @@ public final class UpCommand implements Callable<Integer> {
         boolean isNew = !here.exists();
         if (isNew) {
             ClusterMap map = plan();
-            Connectors.checkFor(connectors, map.hosts().stream().map(ClusterMap.Host::name).toList());
+            Connectors.checkFor(
+                    connectors, map.hosts().stream().map(ClusterMap.Host::name).toList());
             // Checked first, since a cluster keeps its ports once its folder exists.
             for (String address : map.seeds()) {
                 Ports.requireFree(address);

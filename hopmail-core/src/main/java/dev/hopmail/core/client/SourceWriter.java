@@ -243,7 +243,10 @@ final class SourceWriter {
             Place place = placeOf(entry);
             owed.remove(place);
             // A doubtful record may be from before the source was forgotten, and then says nothing of lower positions.
-            if (fate != Fate.DOUBTFUL && fate != Fate.REPORTED_ELSEWHERE && fate != Fate.OVERTAKEN && !(owed.isEmpty() && givenUp.isEmpty())) {
+            if (fate != Fate.DOUBTFUL
+                    && fate != Fate.REPORTED_ELSEWHERE
+                    && fate != Fate.OVERTAKEN
+                    && !(owed.isEmpty() && givenUp.isEmpty())) {
                 place.passedIn(owed).clear();
                 place.passedIn(givenUp).clear();
                 givenUp.remove(place);

@@ -1,17 +1,17 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.node.Feature;
-import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -139,7 +139,7 @@ final class DepotLinks {
     }
 
     void reportDevices(LongSupplier lost, Supplier<String> outOfReach, LongSupplier waiting) {
- backlogs = waiting;
+        backlogs = waiting;
         eventsLost = lost;
         unreachable = outOfReach;
     }
@@ -426,7 +426,9 @@ final class DepotLinks {
                 line.quiet ? Math.max(0, line.restBeats) : 0,
                 eventsLost.getAsLong(),
                 unreachable.get(),
- line.link != null && Feature.KNOWN_SPOOLS.existsAt(line.link.level()) ? backlogs.getAsLong() : DeviceMask.NONE);
+                line.link != null && Feature.KNOWN_SPOOLS.existsAt(line.link.level())
+                        ? backlogs.getAsLong()
+                        : DeviceMask.NONE);
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

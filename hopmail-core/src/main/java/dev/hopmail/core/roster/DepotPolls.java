@@ -43,7 +43,7 @@ final class DepotPolls {
                                 .filter(host -> topology.host(host.name()) == null)
                                 .map(ClusterMap.Host::region)
                                 .distinct()
-                                .map(region -> DeviceGuards.depotsOfRegion(state, region))
+                                .map(region -> DeviceGuards.depotsOfRegion(topology, region))
                                 .filter(depots -> !depots.isEmpty()),
                         List.of(),
                         List.of());
@@ -65,14 +65,7 @@ final class DepotPolls {
         } else if (devices.stream()
                 .anyMatch(device -> state.register.hostOf(device).isEmpty())) {
             // Any host may have had it.
-            return begin(
-                    Stream.concat(
-                            topology.usedDepots().stream()
-                                    .filter(state.met::contains)
-                                    .map(Set::of),
-                            depotsOf(topology, Stream.of(heir))),
-                    devices,
-                    List.of());
+            return begin(topology.usedDepots().stream().map(Set::of), devices, List.of());
         }
         return begin(
                 depotsOf(

@@ -38,11 +38,9 @@ final class DeviceGuards {
         return assigned.isEmpty() ? state.directory.reporters(device) : Set.of(assigned);
     }
 
-    /** A hold on the region is in force only once all of these have it. One that no home has heard from has had none. */
-    static Set<Integer> depotsOfRegion(RosterState state, String region) {
-        Set<Integer> depots =
-                new TreeSet<>(state.topology().districtSizes(region).keySet());
-        return state.met.containsAll(depots) ? depots : Set.of();
+    /** A hold on the region is in force only once all of these have it. */
+    static Set<Integer> depotsOfRegion(Topology topology, String region) {
+        return new TreeSet<>(topology.districtSizes(region).keySet());
     }
 
     /** Before the device goes to that host, or to none for an empty name. */
@@ -141,8 +139,9 @@ final class DeviceGuards {
 
     /** Before a new host joins that depot, which would know nothing of a hold that only its region's depots have. */
     void requireHoldsKnown(String region, int depot) {
-        Set<Integer> depots = depotsOfRegion(state, region);
-        if (!depots.isEmpty() && !depots.contains(depot) && !poll.heardAny(depots)) {
+        Set<Integer> depots = depotsOfRegion(topology, region);
+        // One that no home has heard from has had no hold.
+        if (!depots.isEmpty() && state.met.containsAll(depots) && !depots.contains(depot) && !poll.heardAny(depots)) {
             throw conflict("no depot of region " + region
                     + " answers, and a hold that only they have would miss the new host;" + " see: hopmail status");
         }

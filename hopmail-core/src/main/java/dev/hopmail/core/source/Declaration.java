@@ -11,7 +11,12 @@ import dev.hopmail.core.codec.Since;
  * @param standby a host reports a device by a grant, and not as the register's. The leader that takes the call sets it
  */
 @Since(8)
-public record Declaration(Epoch epoch, long countsFrom, String formerName, boolean onlyAfterJump, @Since(9) boolean standby) {
+public record Declaration(
+        Epoch epoch,
+        long countsFrom,
+        String formerName,
+        boolean onlyAfterJump,
+        @Since(9) boolean standby) {
     public static final long NO_COUNTER = -1;
     public static final Declaration NEVER_RESTARTS = new Declaration(Epoch.ONLY, NO_COUNTER, "", false, false);
 

@@ -22,7 +22,7 @@ public record SourceMark(
         @Since(7) @Nullable DeviceTrace trace,
         @Since(8) @Nullable Progress progress,
         @Since(9) @Nullable EventTail tail,
- @Since(9) @Nullable Feeder feeder) {
+        @Since(9) @Nullable Feeder feeder) {
     /** Below every position. */
     public static final long NONE = -1;
 
@@ -37,7 +37,20 @@ public record SourceMark(
 
     public static SourceMark of(Progress progress, @Nullable EventTail tail, @Nullable Feeder feeder) {
         return new SourceMark(
-                Samples.NONE.entries(), false, 0, false, 0, 0, Holes.NONE, 0, Stretches.NONE, 0, null, progress, tail, feeder);
+                Samples.NONE.entries(),
+                false,
+                0,
+                false,
+                0,
+                0,
+                Holes.NONE,
+                0,
+                Stretches.NONE,
+                0,
+                null,
+                progress,
+                tail,
+                feeder);
     }
 
     /** Its progress. That of a mark from before level 8 is the one epoch of a source that names none. */

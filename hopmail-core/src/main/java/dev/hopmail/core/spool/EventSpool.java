@@ -1,10 +1,10 @@
 package dev.hopmail.core.spool;
 
-import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Spool;
 import dev.hopmail.core.client.SourceWriters;
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.spool.SpoolQueue.Offer;
 import dev.hopmail.core.spool.SpooledEvent.Kind;
@@ -16,9 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;

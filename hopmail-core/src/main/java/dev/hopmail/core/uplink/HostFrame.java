@@ -62,7 +62,7 @@ public sealed interface HostFrame extends Frame {
             @Since(8) int quietBeats,
             @Since(8) long eventsLost,
             @Since(8) String unreachable,
- @Since(9) long spooling)
+            @Since(9) long spooling)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
         public static final int RESTING_BEATS = 9;

@@ -46,8 +46,7 @@ class KitTest {
 
         join();
 
-        assertThat(machine.read().connectors())
-                .isEqualTo(Map.of("gear.url", "http://own/"));
+        assertThat(machine.read().connectors()).isEqualTo(Map.of("gear.url", "http://own/"));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterState;
@@ -7,12 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A device's events wait in a spool while the device or its host leaves. The agent is on host-2. */
 final class SpoolMovesTest {
-    private final Rig rig = new Rig(2, 2, Tuning.DEFAULT);
+    private final Rig rig = new Rig(3, 2, Tuning.DEFAULT);
     private final RosterDesk roster = new RosterDesk(rig);
 
     SpoolMovesTest() {
@@ -27,7 +28,8 @@ final class SpoolMovesTest {
     }
 
     private void report(String host, String agent, String event) {
-        CompletableFuture<Void> synced = Objects.requireNonNull(rig.inlets.get(host)).spool("rtu").append(agent, null, event);
+        CompletableFuture<Void> synced =
+                Objects.requireNonNull(rig.inlets.get(host)).spool("rtu").append(agent, null, event);
         rig.until(synced::isDone);
         rig.runSeconds(3);
     }
@@ -35,30 +37,34 @@ final class SpoolMovesTest {
     /** With one word for each run of gaps. */
     private String heard() {
         rig.runSeconds(10);
-        return String.join(" ", rig.diary("a").stream().map(line -> line.matches("e\\d") ? line : "gap").toList())
+        return String.join(
+                        " ",
+                        rig.diary("a").stream()
+                                .map(line -> line.matches("e\\d") ? line : "gap")
+                                .toList())
                 .replaceAll("(gap )+gap", "gap");
     }
 
     @Test
     void aFormerHostsEventsNeverComeAfterALaterHosts() {
-        assign("host-0");
-        report("host-0", "a", "e2");
+        assign("host-3");
+        report("host-3", "a", "e2");
         assign("host-1");
-        report("host-0", "a", "e3");
+        report("host-3", "a", "e3");
         report("host-1", "a", "e4");
         assertThat(heard()).isEqualTo("e1 gap e2 gap e4");
 
-        assign("host-0");
+        assign("host-3");
         rig.runSeconds(10);
-        report("host-0", "a", "e5");
+        report("host-3", "a", "e5");
 
         assertThat(heard()).isEqualTo("e1 gap e2 gap e4 gap e5");
     }
 
     @Test
     void aSpareKeepsWhatItTookBeforeItWasAssignedTheDevice() {
-        report("host-0", "a", "e2");
-        assign("host-0");
+        report("host-3", "a", "e2");
+        assign("host-3");
 
         assertThat(heard()).isEqualTo("e1 gap e2");
     }
@@ -69,7 +75,7 @@ final class SpoolMovesTest {
         roster.ask(new RosterRequest.Drain(List.of("host-1"), true));
         RosterRequest.RemoveHosts remove = new RosterRequest.RemoveHosts(List.of("host-1"));
 
-        assertThatThrownBy(() -> assign("host-0")).hasMessageContaining("still wait in the spool of host-1");
+        assertThatThrownBy(() -> assign("host-3")).hasMessageContaining("still wait in the spool of host-1");
         assertThatThrownBy(() -> roster.ask(remove)).hasMessageContaining("still wait in the spool of host-1");
         rig.machine("host-1").kill();
         rig.runSeconds(2);

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.host.RemovedSpools;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.Problem;
@@ -45,6 +44,7 @@ import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
+import dev.hopmail.core.depot.leader.host.RemovedSpools;
 import dev.hopmail.core.depot.leader.host.Rests;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WorkReports;

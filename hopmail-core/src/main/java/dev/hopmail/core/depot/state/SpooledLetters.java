@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.source.Feeder;
 import dev.hopmail.api.EventGap;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.source.EventTail;
+import dev.hopmail.core.source.Feeder;
 import dev.hopmail.core.source.Sighting;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * changed host. Letters have sightings only from level 9.
  */
 final class SpooledLetters {
-    private static final String MOVED = "the device has gone to another host, and its last host's spool may have had more";
+    private static final String MOVED =
+            "the device has gone to another host, and its last host's spool may have had more";
     private static final String REMOVED = "its host has been removed, and that host's spool may have had more";
 
     private final AgentRequest.Ingest ingest;
@@ -38,7 +39,8 @@ final class SpooledLetters {
     }
 
     private Feeder fedFromHere() {
-        return Objects.requireNonNullElse(feeder, Feeder.NONE).fedBy(host(), ingest.declaration().standby());
+        return Objects.requireNonNullElse(feeder, Feeder.NONE)
+                .fedBy(host(), ingest.declaration().standby());
     }
 
     /** For a letter whose position is new. */
@@ -54,8 +56,10 @@ final class SpooledLetters {
         if (feeder == null && sighting == null) {
             return null;
         }
-        boolean moved = feeder != null && feeder.handsOverTo(host(), ingest.declaration().standby());
-        feeder = sighting == null ? fedFromHere() : fedFromHere().delivered(Math.min(sighting.takenMicros(), nowMicros));
+        boolean moved = feeder != null
+                && feeder.handsOverTo(host(), ingest.declaration().standby());
+        feeder =
+                sighting == null ? fedFromHere() : fedFromHere().delivered(Math.min(sighting.takenMicros(), nowMicros));
         if (!moved) {
             return null;
         }
@@ -79,7 +83,11 @@ final class SpooledLetters {
                 rules.save(
                         agent,
                         new Entry.Letter(
-                                "@" + end.source(), agent.mailbox().nextNumber(), rules.micros, gap(end.source(), REMOVED), null));
+                                "@" + end.source(),
+                                agent.mailbox().nextNumber(),
+                                rules.micros,
+                                gap(end.source(), REMOVED),
+                                null));
             }
             rules.state.recount(agent);
         }
@@ -100,7 +108,7 @@ final class SpooledLetters {
         if (matcher == null) {
             matcher = new TailMatcher(
                     Objects.requireNonNullElse(before, EventTail.NONE),
-host(),
+                    host(),
                     ingest.declaration().epoch().boot());
         }
         return switch (matcher.judge(sighting, letter.micros(), nowMicros)) {

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
@@ -8,6 +7,7 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -67,7 +67,8 @@ public final class DeviceRights {
             route.accept(envelope);
             return;
         } else if (!SourceChecks.needsRegister(caller, ingest.source(), context.topology())) {
-            Body granted = new Body.Query(ticket, ingest.as(ingest.source(), ingest.declaration().byStandby(true)));
+            Body granted = new Body.Query(
+                    ticket, ingest.as(ingest.source(), ingest.declaration().byStandby(true)));
             route.accept(
                     context.env().levels().has(Feature.KNOWN_SPOOLS)
                             ? new Envelope(
