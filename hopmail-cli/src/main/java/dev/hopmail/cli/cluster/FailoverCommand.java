@@ -22,6 +22,12 @@ public final class FailoverCommand extends SiteCommand {
             description = "Confirms that the other site's servers are off, so that nobody can fail over to them.")
     private boolean otherIsOff;
 
+    @Option(
+            names = "--without-hosts",
+            description =
+                    "Go on although too few hosts side with this site. Nothing then stops the other from failing over too. It is audited.")
+    private boolean withoutHosts;
+
     @Option(names = "--wait", paramLabel = "TIME", description = "How long to wait for the groups. Default: 1m.")
     private Duration wait = Duration.ofMinutes(1);
 
@@ -34,9 +40,13 @@ public final class FailoverCommand extends SiteCommand {
         }
         try (ClientNode client = connection.openAt(site)) {
             SiteSwitch sites = switchOn(client);
-            sites.failOver(site, wait.toNanos());
+            sites.failOver(site, withoutHosts, wait.toNanos());
             String other = sites.sites().otherThan(site);
-            audit(client, "fail over", site, other + " is fenced");
+            audit(
+                    client,
+                    "fail over",
+                    site,
+                    other + " is fenced" + (withoutHosts ? ", without the hosts' pledges" : ""));
             output.print(
                     Map.of("serving", site, "fenced", other),
                     "Only " + site + " serves now, and " + other

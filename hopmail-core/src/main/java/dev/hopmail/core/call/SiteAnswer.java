@@ -23,6 +23,11 @@ public sealed interface SiteAnswer extends Answer {
     record Report(long mapVersion, FailoverHistory history, List<Failover> rumours, List<Member> members)
             implements SiteAnswer {}
 
+    /** The hosts that have answered this server so far. */
+    @Tag(99)
+    @Since(9)
+    record HostsSaid(List<String> pledged, List<String> refused) implements SiteAnswer {}
+
     /** As in a {@link Failover}. */
     @Tag(95)
     @Since(8)

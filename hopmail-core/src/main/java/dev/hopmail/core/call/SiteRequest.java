@@ -2,6 +2,7 @@ package dev.hopmail.core.call;
 
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Canvass;
 import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.Right;
 
@@ -21,6 +22,11 @@ public sealed interface SiteRequest extends Request {
     @Tag(95)
     @Since(8)
     record Prove(long number, String site, String otherSite) implements SiteRequest {}
+
+    /** Has a server put that to its hosts for a few seconds. Answered with a {@link SiteAnswer.HostsSaid}. */
+    @Tag(99)
+    @Since(9)
+    record AskHosts(Canvass canvass) implements SiteRequest {}
 
     /** Begins or ends a failover. One server that takes it tells all the others. */
     @Tag(96)

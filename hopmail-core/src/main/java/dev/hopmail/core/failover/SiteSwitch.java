@@ -67,8 +67,12 @@ public final class SiteSwitch {
         return topology.sites();
     }
 
-    /** Has that site go on alone, and returns once it serves every group. */
-    public void failOver(String site, long patienceNanos) {
+    /**
+     * Has that site go on alone, and returns once it serves every group.
+     *
+     * @param withoutHosts the operator's word in place of the hosts' pledges
+     */
+    public void failOver(String site, boolean withoutHosts, long patienceNanos) {
         if (!sites().names().contains(site)) {
             throw new HopmailException(
                     Problem.INVALID,
@@ -91,6 +95,9 @@ public final class SiteSwitch {
             survey = survey(serversAt(site), List.of());
             requireOff(other, survey.heard());
             failover = check(survey, site, latest);
+            if (!withoutHosts) {
+                winHosts(failover, sites().at(site, survey.answered()));
+            }
         }
         progress.accept("Failing over to " + site);
         order(failover, sites().at(site, survey.answered()));
@@ -100,6 +107,18 @@ public final class SiteSwitch {
                 log -> sites().at(other, log.voters()).isEmpty(),
                 "serve at " + site,
                 patienceNanos);
+    }
+
+    private void winHosts(Failover failover, List<String> survivors) {
+        progress.accept("Asking the hosts");
+        HostVote vote = new HostVote(
+                waiter,
+                topology.map().hosts().stream().map(ClusterMap.Host::name).collect(Collectors.toSet()),
+                request ->
+                        survivors.stream().map(server -> call(server, request)).toList());
+        if (!vote.win(failover, sites().otherThan(failover.site()))) {
+            progress.accept("The hosts cannot be asked until the upgrade is finalised, so this rests on your word");
+        }
     }
 
     private static void requireOff(String other, List<String> running) {

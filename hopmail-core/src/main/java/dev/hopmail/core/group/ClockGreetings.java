@@ -4,7 +4,9 @@ import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ final class ClockGreetings {
     private final Env env;
     private final Function<String, LogFrame.Clock> clockFor;
     private final Map<String, Link> greeted = new HashMap<>();
+    /** Those whose last greeting went to a link that was not open yet. */
+    private final Set<String> waited = new HashSet<>();
+
     private long repeatedAt;
 
     ClockGreetings(Env env, Function<String, LogFrame.Clock> clockFor) {
@@ -23,10 +28,24 @@ final class ClockGreetings {
         repeatedAt = env.nanos();
     }
 
-    /** Precedes each of the log's frames. */
+    /** Precedes each of the log's frames. A greeting that waited for a handshake hides as much lost time, so each vote has a fresh one. */
+    void greet(String member, @Nullable Link link, LogFrame next) {
+        if (next instanceof LogFrame.PollAnswer
+                || next instanceof LogFrame.VoteRequest
+                || next instanceof LogFrame.Vote) {
+            greeted.remove(member);
+        }
+        greet(member, link);
+    }
+
     void greet(String member, @Nullable Link link) {
-        if (link != null && !link.equals(greeted.put(member, link))) {
+        if (link == null) {
+            return;
+        }
+        boolean first = !link.equals(greeted.put(member, link));
+        if (first || (!waited.isEmpty() && !link.opening() && waited.contains(member))) {
             link.send(clockFor.apply(member));
+            var _ = link.opening() ? waited.add(member) : waited.remove(member);
         }
     }
 

@@ -877,7 +877,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         public void send(String member, LogFrame frame) {
             Peers.Peer peer = peers.peer(member, group);
             Link link = peers.linkTo(peer);
-            greetings.greet(member, link);
+            greetings.greet(member, link, frame);
             GroupFrame.AskTime question = steadyClock.question(member, log.term());
             if (question != null) {
                 peers.send(peers.peer(member, group), question);

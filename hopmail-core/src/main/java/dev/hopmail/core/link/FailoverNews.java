@@ -2,6 +2,7 @@ package dev.hopmail.core.link;
 
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Canvass;
 import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.node.Frame;
 
@@ -11,4 +12,14 @@ public sealed interface FailoverNews extends Frame {
     @Tag(219)
     @Since(8)
     record Known(FailoverHistory history) implements FailoverNews, Control {}
+
+    /** From a server to a host, once for each link and canvass. */
+    @Tag(217)
+    @Since(9)
+    record Ask(Canvass canvass) implements FailoverNews, Control {}
+
+    /** The host's answer, once any pledge is on its disk. */
+    @Tag(218)
+    @Since(9)
+    record Pledge(Canvass canvass, boolean given) implements FailoverNews, Control {}
 }

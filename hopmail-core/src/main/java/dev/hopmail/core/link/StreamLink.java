@@ -4,6 +4,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.node.Canvass;
 import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.node.Failovers;
 import dev.hopmail.core.node.Feature;
@@ -12,6 +13,7 @@ import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Pledges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ public abstract class StreamLink implements Link {
     private int levelTold;
     private int levelHeard;
     private FailoverHistory failoversTold = FailoverHistory.NONE;
+    private Canvass canvassTold = Canvass.NONE;
     // The two reasons to read nothing.
     private boolean awaitsPeer;
     private boolean heldByNode;
@@ -149,6 +152,30 @@ public abstract class StreamLink implements Link {
         failoversTold = history;
         queue.add(new FailoverNews.Known(history), level);
         return true;
+    }
+
+    /** As {@link dev.hopmail.core.node.Env#canvassHosts}. Each host is asked once on a link. */
+    public final void canvassHost() {
+        Canvass canvass = failovers.pledges().open();
+        if (toHost() && heard && !canvass.equals(Canvass.NONE) && !canvass.equals(canvassTold)) {
+            canvassTold = canvass;
+            send(new FailoverNews.Ask(canvass));
+        }
+    }
+
+    private void take(FailoverNews news) {
+        Pledges pledges = failovers.pledges();
+        switch (news) {
+            case FailoverNews.Known(FailoverHistory theirs) -> take(theirs);
+            case FailoverNews.Ask(Canvass canvass)
+            when !failovers.ofServer() -> {
+                var _ = pledges.answer(canvass, failovers.history())
+                        .thenAccept(given -> owner.execute(() -> send(new FailoverNews.Pledge(canvass, given))));
+            }
+            case FailoverNews.Pledge(Canvass canvass, boolean given)
+            when toHost() -> pledges.heard(peer().name(), canvass, given);
+            default -> refuse("it has no say in a failover");
+        }
     }
 
     private void take(FailoverHistory theirs) {
@@ -277,8 +304,8 @@ public abstract class StreamLink implements Link {
         for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
             if (frame instanceof LinkLevel said) {
                 take(said);
-            } else if (frame instanceof FailoverNews.Known(FailoverHistory theirs)) {
-                take(theirs);
+            } else if (frame instanceof FailoverNews news) {
+                take(news);
             } else {
                 heard = true;
                 deliver(frame);

@@ -13,11 +13,15 @@ import org.slf4j.LoggerFactory;
  * Makes a member count as rebooted if its machine may have been resumed from a snapshot of its memory. Such a machine's
  * monotonic clock has either gone back with it, which its peers' clocks show, or has jumped to the present. A long pause looks
  * the same, and costs only the wait to be verified again.
+ *
+ * <p>A note is a lower bound of a peer's clock, which a late frame only lowers. So no delay can make a peer's note of this clock
+ * too high, and its bound is tight. A note of its own may be too low by any delay.
  */
 final class LostTime {
     private static final Logger LOG = LoggerFactory.getLogger(LostTime.class);
 
-    private static final long MOST_LOST_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MOST_LOST_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MOST_LOST_BY_OWN_NOTE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long MOST_STILL_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long SAVE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MOST_FALL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -69,17 +73,27 @@ final class LostTime {
         boolean sameClock = known != null && known.clock() == shown.clock();
         long byOwnNote = known != null && sameClock ? ahead - known.aheadNanos() - drift(known, now) : 0;
         long byTheirNote = shown.yourClock() == clock ? shown.yourNanos() - now : 0;
-        long lost = Math.max(byOwnNote, byTheirNote);
-        if (lost > MOST_LOST_NANOS) {
-            countAsRebooted("has lost " + TimeUnit.NANOSECONDS.toSeconds(lost) + " s against " + member);
+        if (byTheirNote > MOST_LOST_NANOS || byOwnNote > MOST_LOST_BY_OWN_NOTE_NANOS) {
+            countAsRebooted("has lost " + TimeUnit.NANOSECONDS.toMillis(Math.max(byOwnNote, byTheirNote))
+                    + " ms against " + member);
+        } else if (known != null && drift(known, now) > MOST_LOST_NANOS && mayElectWithOneSoundDisk()) {
+            countAsRebooted("has not heard " + member + " for too long to tell whether that has gone back");
         } else if (known != null && sameClock) {
-            // The frame may have been delayed, so the note follows a slower clock only a little at a time.
-            long fall = Math.min(MOST_FALL_NANOS, (now - known.atNanos()) / FALL_DIVISOR);
+            // The frame may have been delayed, so the note follows a slower clock only a little at a time. One that
+            // may have gone back must still be shown what it had.
+            long fall = -byOwnNote - 2 * drift(known, now) > MOST_LOST_NANOS
+                    ? drift(known, now)
+                    : Math.max(drift(known, now), Math.min(MOST_FALL_NANOS, (now - known.atNanos()) / FALL_DIVISOR));
             offsets.put(member, new Offset(member, shown.clock(), Math.max(ahead, known.aheadNanos() - fall), now));
             return;
         }
         offsets.put(member, new Offset(member, shown.clock(), ahead, now));
         save();
+    }
+
+    /** Two majorities of an even number share two members. And a member that has a leader is no laggard. */
+    private boolean mayElectWithOneSoundDisk() {
+        return replica.log.roll().voters().size() % 2 == 1 && replica.role().leader() == null;
     }
 
     private static long drift(Offset known, long now) {

@@ -64,6 +64,9 @@ public interface Env extends Executor {
         return 0;
     }
 
+    /** Has its links put the {@linkplain Pledges#open open canvass} to their hosts now, since a metered host may say nothing for long. */
+    default void canvassHosts() {}
+
     /** When this process's certificate runs out, in seconds since 1970. */
     default long certificateExpiry() {
         return Long.MAX_VALUE;

@@ -21,6 +21,7 @@ public final class Failovers {
     private static final Logger LOG = LoggerFactory.getLogger(Failovers.class);
 
     private final boolean server;
+    private final Pledges pledges = new Pledges();
     private final ArrayDeque<Failover> rumours = new ArrayDeque<>();
     private final Set<Runnable> awaitingSplit = new LinkedHashSet<>();
     private volatile FailoverHistory history = FailoverHistory.NONE;
@@ -46,6 +47,10 @@ public final class Failovers {
         split = false;
         history = FailoverHistory.NONE;
         saved.failovers().forEach(this::learn);
+    }
+
+    public Pledges pledges() {
+        return pledges;
     }
 
     public boolean ofServer() {

@@ -7,9 +7,11 @@ import dev.hopmail.core.call.SiteAnswer;
 import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Canvass;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.Failovers;
+import dev.hopmail.core.node.Pledges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,10 +22,14 @@ final class SiteDesk {
     /** A member that is stuck must not silence its server, which would then pass for switched off. */
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
+    /** A canvass whose command has gone must bind no more hosts. */
+    private static final long CANVASS_NANOS = 3_000_000_000L;
+
     private final Env env;
     private final String server;
     private final Members members;
     private final Failovers failovers;
+    private long askings;
 
     SiteDesk(Env env, String server, Members members) {
         this.env = env;
@@ -44,6 +50,7 @@ final class SiteDesk {
                             Failover.digestOf(member.secret(purpose(prove.number(), prove.otherSite()))));
                     env.execute(() -> reply.accept(proofs));
                 });
+            case SiteRequest.AskHosts(Canvass canvass) -> reply.accept(askHosts(canvass, running));
             case SiteRequest.Order(Failover failover)
             when !topology.sites().names().contains(failover.site()) ->
                 reply.accept(refusal("knows of no site named " + failover.site()));
@@ -53,6 +60,19 @@ final class SiteDesk {
                                 ? new ServerAnswer.Done()
                                 : refusal("cannot write to its data folder, or has been restored meanwhile"));
         }
+    }
+
+    private Answer askHosts(Canvass canvass, Set<Integer> running) {
+        Pledges pledges = failovers.pledges();
+        pledges.begin(canvass);
+        running.forEach(group -> members.visit(group, member -> member.env().canvassHosts()));
+        long asking = ++askings;
+        env.schedule(CANVASS_NANOS, () -> {
+            if (asking == askings) {
+                pledges.begin(Canvass.NONE);
+            }
+        });
+        return new SiteAnswer.HostsSaid(pledges.thatSaid(true), pledges.thatSaid(false));
     }
 
     private static String purpose(long number, String site) {

@@ -13,6 +13,7 @@ import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.disk.SeenFile;
+import dev.hopmail.runtime.files.FailoverFile;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
@@ -95,6 +96,9 @@ public final class HostProcess implements AutoCloseable {
 
         seen = folder == null ? Seen.in(new HashMap<>()) : SeenFile.open(folder);
         network.eras().heard(era);
+        if (folder != null) {
+            FailoverFile.keepPledges(folder, network.eras().failovers().pledges());
+        }
         DeadEvents deadEvents = new DeadEvents(folder);
         spool = new SpoolFolder(folder, spoolBytes, deadEvents);
         connectors.forEach(

@@ -10,6 +10,7 @@ import dev.hopmail.core.host.Confirmations;
 import dev.hopmail.core.host.Handlers;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.log.Seen;
+import dev.hopmail.core.node.Canvass;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -47,6 +48,7 @@ public final class SimHost {
     private ByteBuffer box = ByteBuffer.allocate(0);
     private List<HostFrame.Crashed> lastCrash = List.of();
     private Era era = Era.NONE;
+    private Canvass pledge = Canvass.NONE;
     private boolean blockingAllowed;
     private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
     private long keptBundle = -1;
@@ -94,6 +96,7 @@ public final class SimHost {
         spool.wipe();
         spool.reboot();
         era = Era.NONE;
+        pledge = Canvass.NONE;
         boots.clear();
         confirmed.clear();
         lastCrash = List.of();
@@ -191,6 +194,14 @@ public final class SimHost {
         List<Long> ended = new ArrayList<>(boots);
         CommandStore store = commands.openIn(process);
         SpoolDisk folder = spool.openIn(process);
+        process.eras().failovers().pledges().resume(pledge, next -> {
+            CompletableFuture<Boolean> synced = new CompletableFuture<>();
+            process.background(World.MILLI, () -> {
+                pledge = next;
+                synced.complete(true);
+            });
+            return synced;
+        });
         process.eras().onEntered(entered -> {
             boolean first = era.none();
             era = entered;

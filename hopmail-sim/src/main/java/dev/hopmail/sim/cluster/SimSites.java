@@ -36,12 +36,12 @@ public final class SimSites implements Waiter {
         return said;
     }
 
-    public void failOver(String site, long patienceNanos) {
+    public void failOver(String site, boolean withoutHosts, long patienceNanos) {
         List<String> seeds = cluster.topology().map().servers().stream()
                 .filter(server -> server.region().equals(site))
                 .map(server -> server.address())
                 .toList();
-        run(seeds.isEmpty() ? cluster.seeds() : seeds, sites -> sites.failOver(site, patienceNanos));
+        run(seeds.isEmpty() ? cluster.seeds() : seeds, sites -> sites.failOver(site, withoutHosts, patienceNanos));
     }
 
     public void rejoin(long patienceNanos) {

@@ -85,7 +85,9 @@ public final class SiteOperator {
 
     private boolean tryToFailOver(SimSites operator, String site) {
         long before = numbersKnownAt("").max().orElse(0);
-        boolean done = attempt(operator, "failover", "Failing", () -> operator.failOver(site, 3 * World.SECOND));
+        boolean withoutHosts = dice.chance(0.4);
+        boolean done =
+                attempt(operator, "failover", "Failing", () -> operator.failOver(site, withoutHosts, 3 * World.SECOND));
         if (!site.equals(lastChosen) || before > failoversBefore) {
             if (operator.said().stream().anyMatch(news -> news.startsWith("Failing"))) {
                 failoversBefore = before - (isAlone(site, before) ? 1 : 0);
@@ -133,6 +135,7 @@ public final class SiteOperator {
                     "had caught up",
                     "has been fenced",
                     "has seen",
+                    "could fail over too",
                     "both sites have failed over")) {
                 if (String.valueOf(e.getMessage()).contains(cause)) {
                     world.reach(name + " fails: " + cause);
@@ -196,7 +199,7 @@ public final class SiteOperator {
         SimSites operator = new SimSites(cluster, site);
         SiteLoss loss = lose(site, operator);
         long began = world.now();
-        require(() -> operator.failOver(site, GOAL_NANOS));
+        require(() -> operator.failOver(site, !loss.leavesEveryHostAndClient(), GOAL_NANOS));
         if (world.now() - began > GOAL_NANOS) {
             throw new Violation("Progress", "a failover took over 30 s");
         }

@@ -332,6 +332,11 @@ public final class SimNode implements LinkOwner {
         return group;
     }
 
+    @Override
+    public void canvassHosts() {
+        List.copyOf(links).forEach(SimLink::canvassHost);
+    }
+
     int links() {
         return links.size();
     }

@@ -35,7 +35,7 @@ class FleetFailoverTest {
         new SiteLoss(cluster, SiteRig.WEST, SiteLoss.Kind.POWER_CUT, operator.machine());
         long began = world.now();
 
-        operator.failOver(SiteRig.EAST, 30 * World.SECOND);
+        operator.failOver(SiteRig.EAST, false, 30 * World.SECOND);
 
         long took = world.now() - began;
         System.out.println(cluster.founding().map().groups().size() + " groups took " + took / World.MILLI + " ms");

@@ -50,11 +50,11 @@ class LostTimeTest {
         rig.cluster.restart(server.machine());
     }
 
-    private void stop(SimServer server, int seconds, boolean clockRuns) {
+    private void stop(SimServer server, double seconds, boolean clockRuns) {
         if (clockRuns) {
-            process(server).pause(seconds * World.SECOND);
+            process(server).pause((long) (seconds * World.SECOND));
         } else {
-            process(server).suspend(seconds * World.SECOND);
+            process(server).suspend((long) (seconds * World.SECOND));
         }
     }
 
@@ -68,14 +68,19 @@ class LostTimeTest {
 
     /** Leaves the only member with the acknowledged mail down, and the other two about to start. */
     private void resume(SimServer resumed, SimServer laggard, SimServer witness) {
+        resume(resumed, laggard, witness, 0, 12);
+    }
+
+    private void resume(SimServer resumed, SimServer laggard, SimServer witness, int secondsAway, double secondsLost) {
         laggard.machine().kill();
+        rig.runSeconds(secondsAway);
         resumed.machine().kill();
         Folder snapshot = resumed.folder().copyWithMemory();
         long clock = resumed.machine().nanos();
         rig.cluster.restart(resumed.machine());
         rig.send("a", "acknowledged");
         rig.awaitDiary("a", 2);
-        rig.runSeconds(12);
+        rig.runSeconds(secondsLost - (double) (resumed.machine().nanos() - clock) / World.SECOND);
 
         rig.cluster.hosts().forEach(host -> host.machine().kill());
         witness.machine().kill();
@@ -112,6 +117,44 @@ class LostTimeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 1.2", "20, 1.2", "1100, 1.2"})
+    void soTheyDoAfterASecondAndHoweverLongTheLaggardWasAway(int secondsAway, double secondsLost) {
+        resume(members.get(1), members.get(2), members.get(0), secondsAway, secondsLost);
+
+        expectToWaitFor(members.get(0));
+    }
+
+    @Test
+    void aMemberThatWasAwayForLongUnsettlesNoOther() {
+        members.get(2).machine().kill();
+        rig.runSeconds(1100);
+        List<Long> boots =
+                members.stream().limit(2).map(server -> status(server).boot()).toList();
+
+        rig.cluster.restart(members.get(2).machine());
+
+        expectService("first", "last");
+        assertThat(members.stream().limit(2).map(server -> status(server).boot()))
+                .isEqualTo(boots);
+    }
+
+    @Test
+    void starvedServersBesideADarkOneLoseNoTime() {
+        members.get(2).machine().kill();
+        List<SimServer> starved = members.subList(0, 2);
+        List<Long> boots = starved.stream().map(server -> status(server).boot()).toList();
+
+        for (int round = 0; round < 100; round++) {
+            long nanos = rig.world.dice().anyScale(100 * World.MILLI, 9 * World.SECOND);
+            process(rig.world.dice().pick(starved)).pause(nanos);
+            rig.world.runFor(nanos + rig.world.dice().anyScale(World.MILLI, World.SECOND));
+        }
+
+        assertThat(starved.stream().map(server -> status(server).boot())).isEqualTo(boots);
+        expectService("first", "last");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void itIsEnoughThatEitherOfThemHasNotedTheOthersClock(int forgetful) {
         resume(members.get(1), members.get(2), members.get(0));
@@ -122,7 +165,7 @@ class LostTimeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, false", "65, true"})
+    @CsvSource({"2, false", "12, false", "65, true"})
     void aRunningServerThatWakesIsUnverifiedEvenAfterARestartOfItsProcess(int seconds, boolean clockRuns) {
         members.get(2).machine().kill();
         stop(members.get(0), seconds, clockRuns);
@@ -137,8 +180,8 @@ class LostTimeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, false", "55, true"})
-    void aShorterPauseStallsNothingThoughAnotherMemberIsDown(int seconds, boolean clockRuns) {
+    @CsvSource({"0.8, false", "55, true"})
+    void aShorterPauseStallsNothingThoughAnotherMemberIsDown(double seconds, boolean clockRuns) {
         members.get(2).machine().kill();
         stop(members.get(0), seconds, clockRuns);
         rig.runSeconds(seconds);

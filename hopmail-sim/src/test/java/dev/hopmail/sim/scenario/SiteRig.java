@@ -45,7 +45,11 @@ final class SiteRig {
     }
 
     void failOverTo(String site) {
-        (site.equals(EAST) ? atEast : atWest).failOver(site, PATIENCE);
+        (site.equals(EAST) ? atEast : atWest).failOver(site, false, PATIENCE);
+    }
+
+    void failOverWithoutHostsTo(String site) {
+        (site.equals(EAST) ? atEast : atWest).failOver(site, true, PATIENCE);
     }
 
     void rejoin() {

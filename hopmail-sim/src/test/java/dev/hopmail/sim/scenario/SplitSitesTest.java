@@ -4,8 +4,11 @@ import static dev.hopmail.sim.scenario.SiteRig.EAST;
 import static dev.hopmail.sim.scenario.SiteRig.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.api.Effect;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogFrame;
@@ -13,6 +16,7 @@ import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.SiteLoss;
@@ -22,6 +26,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The line between two sites is cut, and an operator at each takes the other for dead. */
 class SplitSitesTest {
@@ -52,7 +58,7 @@ class SplitSitesTest {
         long until = rig.world.now() + 6 * World.SECOND;
         rig.network.tap((_, to, frame, _) ->
                 !(frame instanceof LogFrame.Vote && to.region().equals(WEST) && rig.world.now() < until));
-        sites.failOverTo(WEST);
+        sites.failOverWithoutHostsTo(WEST);
         rig.runSeconds(3);
         int before = rig.breakerActions.size();
         rig.runSeconds(1);
@@ -92,9 +98,67 @@ class SplitSitesTest {
         Backup.tellClients(rig.cluster, restore.run(logs.remains(null, "server-1", "server-3")));
         assertThat(rig.diary("east")).containsExactly("only here");
 
+        rig.until(() -> rig.cluster.hosts().stream().allMatch(SimHost::ready));
         sites.lose(EAST, SiteLoss.Kind.POWER_CUT);
         sites.failOverTo(WEST);
         assertThat(rig.diary("east")).containsExactly("only here");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3, 4, 6})
+    void onlyASiteWithMostOfTheHostsGoesOn(int hostsAtWest) {
+        List<SimMachine> west = new ArrayList<>(sites.machines(WEST));
+        west.add(sites.atWest.machine());
+        rig.cluster.hosts().stream().limit(hostsAtWest).forEach(host -> west.add(host.machine()));
+        List<SimMachine> east = new ArrayList<>(rig.cluster.machines());
+        east.removeAll(west);
+        east.add(sites.atEast.machine());
+        rig.network.partition(east, west, true);
+
+        assertThat(goesOn(EAST)).isEqualTo(hostsAtWest <= 2);
+        assertThat(goesOn(WEST)).isEqualTo(hostsAtWest >= 4);
+    }
+
+    private boolean goesOn(String site) {
+        Throwable refusal = catchThrowable(() -> sites.failOverTo(site));
+        if (refusal != null) {
+            assertThat(refusal).hasMessageContaining("--without-hosts");
+        }
+        return refusal == null;
+    }
+
+    @Test
+    void hostsThatHearBothSitesKeepTheirPledgeThroughARestart() {
+        List<SimMachine> east = new ArrayList<>(sites.machines(EAST));
+        east.add(sites.atEast.machine());
+        List<SimMachine> west = new ArrayList<>(sites.machines(WEST));
+        west.add(sites.atWest.machine());
+        rig.network.partition(east, west, true);
+        // East's order is still on its way, so that no host has heard of its failover.
+        rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof SiteRequest.Order);
+        assertThatThrownBy(() -> sites.failOverTo(EAST)).hasMessageContaining("one may have taken it");
+        rig.cluster.hosts().forEach(host -> {
+            host.machine().cutPower();
+            rig.cluster.restart(host.machine());
+        });
+
+        assertThatThrownBy(() -> sites.failOverTo(WEST)).hasMessageContaining("have sided with " + EAST);
+    }
+
+    @Test
+    void aFailoverThatFallsShortBindsNoHost() {
+        SiteLoss loss = sites.lose(WEST, SiteLoss.Kind.CUT_OFF);
+        List<SimMachine> off =
+                rig.cluster.hosts().stream().limit(3).map(SimHost::machine).toList();
+        off.forEach(SimMachine::cutPower);
+        assertThat(goesOn(EAST)).isFalse();
+        off.forEach(rig.cluster::restart);
+        loss.end();
+        rig.runSeconds(5);
+
+        sites.lose(EAST, SiteLoss.Kind.POWER_CUT);
+
+        assertThat(goesOn(WEST)).isTrue();
     }
 
     @Test

@@ -107,7 +107,8 @@ class WitnessTest {
     }
 
     /** The snapshot is taken between two of the server's processes, so its memory is the evidence that one left. It is only seconds old. */
-    private void resumeFromASnapshot() {
+    /** Unless its clock goes back too, as by a hypervisor that sets it forward, no peer can tell. */
+    private void resumeFromASnapshot(boolean clockGoesBack) {
         saveFirstMail();
         SimServer resumed = servers.get(0);
         SimServer witness = servers.get(1);
@@ -122,7 +123,9 @@ class WitnessTest {
         witness.machine().kill();
         resumed.machine().kill();
         resumed.swapFolder(snapshot);
-        resumed.machine().resumeClockAt(clock);
+        if (clockGoesBack) {
+            resumed.machine().resumeClockAt(clock);
+        }
         rig.cluster.restart(resumed.machine());
         rig.cluster.restart(absent.machine());
     }
@@ -144,7 +147,7 @@ class WitnessTest {
 
     @Test
     void aMachineThatResumesFromASnapshotWithItsMemoryIsHalted() {
-        resumeFromASnapshot();
+        resumeFromASnapshot(false);
         expectHaltBy("host-1");
     }
 
@@ -157,7 +160,7 @@ class WitnessTest {
 
     @Test
     void aResumedMachineIsNoticedWhenNoHostKeptRunning() {
-        resumeFromASnapshot();
+        resumeFromASnapshot(false);
         restartHosts();
         expectHaltBy("host-1");
     }
@@ -427,9 +430,18 @@ class WitnessTest {
         expectService();
     }
 
-    @KnownIssue
+    @Test
     void aServerThatGoesBackBySecondsAndALaggardDoNotServeWithoutWhatWasAcknowledged() {
-        resumeFromASnapshot();
+        resumeFromASnapshot(true);
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        rig.runSeconds(10);
+
+        assertThat(rig.cluster.leader(depot)).isEmpty();
+    }
+
+    @KnownIssue
+    void norDoTheyIfItsClockIsSetForward() {
+        resumeFromASnapshot(false);
         rig.cluster.hosts().forEach(host -> host.machine().kill());
         rig.runSeconds(10);
 
