@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public final class Topology {
     private final MapStamp stamp;
     /** It is 0 until any thread has asked. */
     private volatile long footprint;
+
+    /** Null until any thread has asked. */
+    private volatile @Nullable Map<String, List<CreationGrant>> grantsBySender;
 
     /** By depot, a version from which on nothing has changed that all of its hosts are told. */
     private final Map<Integer, Long> unchangedSince;
@@ -150,6 +154,16 @@ public final class Topology {
             footprint = all;
         }
         return footprint;
+    }
+
+    /** Each event of a device asks, and a fleet may have thousands of grants. */
+    public Stream<CreationGrant> grantsOf(String sender) {
+        Map<String, List<CreationGrant>> known = grantsBySender;
+        if (known == null) {
+            known = map.grants().stream().collect(Collectors.groupingBy(CreationGrant::sender));
+            grantsBySender = known;
+        }
+        return known.getOrDefault(sender, List.of()).stream();
     }
 
     public ClusterMap map() {

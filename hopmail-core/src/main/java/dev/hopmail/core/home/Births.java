@@ -82,7 +82,8 @@ final class Births {
     /** A source tries again and again, so it must not get as far as a refusal that is kept for ever. */
     private @Nullable Answer objection(AgentRequest.Ingest ingest, String caller, Newborn wish) {
         boolean allowed = ingest.byAdmin()
-                || context.topology().map().grants().stream()
+                || context.topology()
+                        .grantsOf(caller)
                         .anyMatch(grant -> grant.covers(caller, wish.type(), wish.name()));
         return allowed
                 ? refusal(wish, anyHost())

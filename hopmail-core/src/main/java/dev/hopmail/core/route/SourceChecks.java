@@ -92,7 +92,7 @@ public final class SourceChecks {
     }
 
     private static boolean isGranted(Identity caller, String source, Topology topology) {
-        return topology.map().grants().stream().anyMatch(grant -> grant.coversSource(caller.name(), source));
+        return topology.grantsOf(caller.name()).anyMatch(grant -> grant.coversSource(caller.name(), source));
     }
 
     /** Throws {@link IllegalArgumentException} for a letter that can never be saved. */

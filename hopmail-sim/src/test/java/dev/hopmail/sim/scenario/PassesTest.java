@@ -84,6 +84,18 @@ class PassesTest {
         assertThat(rig.handled("collector")).isEqualTo(1_001);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5_000_000, 4_600_000})
+    void soItDoesWithLessThanAnEighthOfTheBudgetLeft(int budget) {
+        Rig rig = fillCollectorAfterAHop();
+        WaitsEndTest.limitMemory(rig, budget);
+        rig.send("collector", "flush");
+        rig.runSeconds(40);
+
+        assertThat(rig.inspect("collector").mailbox()).isZero();
+        assertThat(rig.handled("collector")).isEqualTo(1_001);
+    }
+
     @Test
     void mailThatPassesKeepsItsOrderAndTakesNoRoomThatIsNotThere() {
         Rig rig = fillCollector(1);

@@ -68,6 +68,11 @@ public final class MemoryGuard {
         return headroom.roomAbove(HANDLING_RESERVE) > margin();
     }
 
+    /** Whether one such piece at a time may still come. It spills, so little of it stays in the heap. */
+    public boolean mayFetchOnePiece() {
+        return headroom.left() > 0 && headroom.disk().roomAbove(LAST_DISK_RESERVE) > margin();
+    }
+
     /** It shrinks with the room, so that however many agents take theirs, some room stays. */
     public long share() {
         return headroom.left() <= 0 ? 0 : Math.max(LEAST_SHARE, headroom.roomAbove(HANDLING_RESERVE) / 512);

@@ -29,6 +29,7 @@ public final class LeavingHosts {
     // A host's agents stand still until they have landed, so hosts take turns.
     private static final int AGENTS_AT_ONCE = 256;
     private static final String QUEUED = "the agents of other hosts go first";
+    private static final int MANY_HOLDS = 32;
     private static final int HANG_UP_TICKS = 300;
     // About four seconds of them.
     private static final int CUT_OFF_CLAIMS = 20;
@@ -285,7 +286,8 @@ public final class LeavingHosts {
     }
 
     private void tellCeded(ClusterMap.Host host, Leaver leaver) {
-        if (leaver.claim != null) {
+        // Each answer may have thousands of holds, and its claim will be repeated.
+        if (leaver.claim != null && (state.holds.book.active().size() < MANY_HOLDS || context.hasRoom(host.depot()))) {
             context.send(
                     host.depot(),
                     new DistrictFrame.Ceded(

@@ -168,7 +168,7 @@ public final class TailFetcher implements Reviewer {
         long head = Math.max(1, headBytes(context));
         if (memory.roomForNewWork() < memory.margin()) {
             Hold hold = stay.hold();
-            if (hold != null && !hold.timer() && memory.mayFetchForPasses()) {
+            if (hold != null && !hold.timer() && mayFetchForPasses()) {
                 return MOST_PIECE_BYTES;
             }
             // Handling mail is what frees room, so that must go on.
@@ -181,6 +181,10 @@ public final class TailFetcher implements Reviewer {
         // No more than it has handled here, so what a hop leaves behind again has cost no more than that did.
         long ahead = Math.min(MOST_PIECE_BYTES, head + mailbox.taken() * Footprint.ENTRY);
         return mailbox.headFootprint() < ahead || !mailbox.headHasLetters() ? ahead : 0;
+    }
+
+    private boolean mayFetchForPasses() {
+        return memory.mayFetchForPasses() || (askedBytes == 0 && memory.mayFetchOnePiece());
     }
 
     private PieceQueue<Fetch> queueOf(int holder) {
