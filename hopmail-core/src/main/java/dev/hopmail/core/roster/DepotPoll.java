@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One question to some depots, and their answers so far. A depot that has not answered may know of anything. */
 final class DepotPoll {
@@ -29,8 +30,14 @@ final class DepotPoll {
     private final Map<Integer, PollFrame.Word> words = new TreeMap<>();
     private long askedNanos;
 
-    /** The outcomes that the decision has found to follow a device to its new host. */
+    final long beganNanos;
+
+    /** The outcomes that would follow a device to its new host, as a trial of the order has found. */
     final List<UnknownOutcome> inherited = new ArrayList<>();
+
+    /** Gives those to that host's depots. It is null until the trial. */
+    @Nullable
+    DepotPoll handOver;
 
     DepotPoll(
             GroupContext<?> context,
@@ -41,7 +48,8 @@ final class DepotPoll {
         this.wanted = wanted;
         this.question = new PollFrame.Question(
                 wanted.isEmpty() ? 0 : context.env().random().nextLong(), devices, inherited);
-        this.askedNanos = context.env().nanos() - REPEAT_NANOS;
+        this.beganNanos = context.env().nanos();
+        this.askedNanos = beganNanos - REPEAT_NANOS;
     }
 
     /** A hold is in force at a host that is moving only once both depots have it. */
@@ -82,6 +90,19 @@ final class DepotPoll {
 
     boolean heardAny(Set<Integer> depots) {
         return depots.stream().anyMatch(words::containsKey);
+    }
+
+    /** Whether that depot has committed those outcomes, or is still to be given them. */
+    boolean mayInherit(int depot, List<UnknownOutcome> outcomes) {
+        return outcomes.isEmpty()
+                || handOver == null
+                || (handOver.heardAny(Set.of(depot))
+                        && handOver.question.inherited().stream()
+                                .map(UnknownOutcome::id)
+                                .toList()
+                                .containsAll(outcomes.stream()
+                                        .map(UnknownOutcome::id)
+                                        .toList()));
     }
 
     /** Those that depots have placed on their own authority. */

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -19,8 +20,8 @@ import java.util.stream.Stream;
  * backlog. Depots know of those first, and the roster may never.
  */
 final class DepotPolls {
-    /** With the wait before the decision, this is still under the time that a command waits by default. */
-    private static final long HAND_OVER_NANOS = 1_500_000_000;
+    /** After this an order is tried without the silent depots, which leaves time to hand over what the others know. */
+    private static final long PATIENCE_NANOS = 6_000_000_000L;
 
     private final GroupContext<?> context;
     private final List<DepotPoll> open = new ArrayList<>();
@@ -67,12 +68,7 @@ final class DepotPolls {
             // Any host may have had it.
             return begin(topology.usedDepots().stream().map(Set::of), devices, List.of());
         }
-        return begin(
-                depotsOf(
-                        topology,
-                        Stream.concat(Stream.of(heir), devices.stream().map(state.register::hostOf))),
-                devices,
-                List.of());
+        return begin(depotsOf(topology, devices.stream().map(state.register::hostOf)), devices, List.of());
     }
 
     private static Stream<Set<Integer>> depotsOf(Topology topology, Stream<String> hosts) {
@@ -88,34 +84,42 @@ final class DepotPolls {
         return poll;
     }
 
-    /** Runs {@code then} once the depots of a device's new host have the unknown outcomes that the poll found at it. */
-    void end(RosterState state, Request change, DepotPoll poll, Runnable then) {
-        open.remove(poll);
-        if (change instanceof RosterRequest.AssignDevices assign) {
-            List<UnknownOutcome> inherited = poll.inherited.stream()
-                    .filter(outcome ->
-                            state.register.hostsOfAnySpelling(outcome.device()).anyMatch(assign.host()::equals))
-                    .map(outcome -> outcome.alsoAt(List.of(assign.host())))
-                    .toList();
-            if (!inherited.isEmpty()) {
-                await(
-                        begin(depotsOf(state.topology(), Stream.of(assign.host())), List.of(), inherited),
-                        context.env().nanos(),
-                        then);
-                return;
-            }
+    /**
+     * Says whether the order can be decided. A device's new depots get its unknown outcomes first, so that no fault can let a
+     * command pass them once it is assigned.
+     */
+    boolean pursue(RosterState state, Request change, DepotPoll poll) {
+        boolean heard = poll.pursue();
+        if (!(change instanceof RosterRequest.AssignDevices assign)) {
+            return heard;
+        } else if (poll.handOver == null && (heard || context.env().nanos() - poll.beganNanos > PATIENCE_NANOS)) {
+            poll.handOver = handOver(state, assign, poll);
         }
-        then.run();
+        return poll.handOver != null && poll.handOver.pursue();
     }
 
-    /** A depot that misses this is told by the outcome's own, whose map shows that its host has lost the device. */
-    private void await(DepotPoll poll, long sinceNanos, Runnable then) {
-        if (!context.leading() || poll.pursue() || context.env().nanos() - sinceNanos > HAND_OVER_NANOS) {
-            open.remove(poll);
-            then.run();
-        } else {
-            context.env().schedule(GroupContext.TICK_NANOS, () -> await(poll, sinceNanos, then));
+    /** An order that is refused anyway must block no namesake at that host. */
+    private DepotPoll handOver(RosterState state, RosterRequest.AssignDevices assign, DepotPoll poll) {
+        if (poll.outcomes().findAny().isEmpty()) {
+            return none();
         }
+        try {
+            new DeviceChanges(new Decision(state, Set.of(), Roster.SELF, 0)).assign(assign, poll);
+        } catch (HopmailException | IllegalArgumentException refused) {
+            return none();
+        }
+        return begin(
+                depotsOf(state.topology(), poll.inherited.isEmpty() ? Stream.empty() : Stream.of(assign.host())),
+                List.of(),
+                poll.inherited.stream()
+                        .distinct()
+                        .map(outcome -> outcome.alsoAt(List.of(assign.host())))
+                        .toList());
+    }
+
+    void end(DepotPoll poll) {
+        open.remove(poll);
+        open.remove(poll.handOver);
     }
 
     void heard(int depot, PollFrame.Word word) {

@@ -143,7 +143,7 @@ final class DeviceChanges {
             Set<String> formers = new HashSet<>(DeviceGuards.hostsOf(decision.state, device));
             if (register.hostOf(device).isEmpty()) {
                 guards.outcomesAt(device, heir).forEach(outcome -> formers.add(outcome.host()));
-                guards.silentDepots(device, "")
+                guards.silentDepots(device)
                         .forEach(depot -> topology.district(depot).forEach(host -> formers.add(host.name())));
             }
             formers.forEach(name -> lost.merge(name, DeviceMask.of(device), (some, more) -> some | more));

@@ -66,24 +66,25 @@ final class DeviceGuards {
                                 + device + holdFirst(device));
                     });
         }
-        silentDepots(device, to).findFirst().ifPresent(depot -> {
-            throw conflict("depot " + depot + " does not answer, and may know of a hold or an unknown outcome at "
+        Stream.concat(silentDepots(device), heirsUntold(device, to)).findFirst().ifPresent(depot -> {
+            throw conflict("depot " + depot + " does not answer, so a hold or an unknown outcome could fail to follow "
                     + device + "; see: hopmail status" + holdFirst(device));
         });
     }
 
-    /** Those that may have something that should follow the device, or that would have to take it over. */
-    Stream<Integer> silentDepots(String device, String to) {
+    /** Those that may have something that should follow the device. */
+    Stream<Integer> silentDepots(String device) {
         ClusterMap.Host from = topology.host(state.register.hostOf(device));
-        ClusterMap.Host heir = topology.host(to);
-        return Stream.concat(
-                        from == null
-                                ? topology.usedDepots().stream().filter(state.met::contains)
-                                : DepotPoll.depotsOf(from).stream(),
-                        heir == null || outcomesAt(device, to).isEmpty()
-                                ? Stream.empty()
-                                : DepotPoll.depotsOf(heir).stream())
+        return (from == null
+                        ? topology.usedDepots().stream().filter(state.met::contains)
+                        : DepotPoll.depotsOf(from).stream())
                 .filter(depot -> !poll.heardAny(Set.of(depot)));
+    }
+
+    private Stream<Integer> heirsUntold(String device, String to) {
+        return Stream.ofNullable(topology.host(to))
+                .flatMap(heir -> DepotPoll.depotsOf(heir).stream())
+                .filter(depot -> !poll.mayInherit(depot, outcomesAt(device, to)));
     }
 
     /** The unknown outcomes that follow the device to that host. */

@@ -201,8 +201,11 @@ public final class Roster implements Service<RosterRecord> {
         DepotPoll poll = request instanceof RosterRequest.Order order && isDue(order)
                 ? polls.begin(state, change)
                 : polls.none();
-        Consumer<Answer> reply =
-                answer -> polls.end(state, change, poll, () -> link.send(CallFrame.Return.of(id, answer)));
+        Consumer<Answer> reply = answer -> {
+            polls.end(poll);
+            link.send(CallFrame.Return.of(id, answer));
+        };
+        BooleanSupplier polled = () -> polls.pursue(state, change, poll);
         Task task = new Task(
                 caller.name(),
                 decision -> {
@@ -223,12 +226,12 @@ public final class Roster implements Service<RosterRecord> {
             long askedNanos = context.env().nanos();
             BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
                     ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)
-                    : () -> poll.pursue() && hasHeard("");
+                    : () -> polled.getAsBoolean() && hasHeard("");
             enqueueOnceHeard(task, heard, context.term(), askedNanos);
-        } else if (poll.pursue()) {
+        } else if (polled.getAsBoolean()) {
             enqueue(task);
         } else {
-            enqueueOnceHeard(task, poll::pursue, context.term(), context.env().nanos());
+            enqueueOnceHeard(task, polled, context.term(), context.env().nanos());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.load;
 
 import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.client.ClientNode;
@@ -56,7 +57,7 @@ public final class Dispatcher {
             Duration wait = Duration.ofMillis(dice.between(0, 4_000));
             hear(now, now.hold(null, anyScope(), "dispatcher", "work", wait).thenApply(List::of));
         } else {
-            hear(now, now.holds());
+            hear(now, now.knownHolds().thenApply(HoldList::holds));
         }
         start();
     }
