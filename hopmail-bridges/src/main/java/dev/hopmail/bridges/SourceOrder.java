@@ -51,7 +51,8 @@ final class SourceOrder {
 
     private void release(Line first) {
         Queue<Line> woken = new ArrayDeque<>(List.of(first));
-        for (Line line; (line = woken.poll()) != null; ) {
+        while (!woken.isEmpty()) {
+Line line = woken.remove();
             while (!line.held.isEmpty() && mayGo(line.held.element())) {
                 Held next = line.held.remove();
                 Queue<Held> fellows = fellowsOf(next);

@@ -81,7 +81,7 @@ final class Uses {
         Use mine = new Use(owner.id(), head, tail, widened(filter, filter));
         while (true) {
             List<Use> uses = new ArrayList<>();
-            for (String note; !(note = roster.get(keys + uses.size())).isEmpty(); ) {
+            for (String note = roster.get(keys + 0); !note.isEmpty(); note = roster.get(keys + uses.size())) {
                 uses.add(Use.of(note));
             }
             int place = (int) uses.stream()
