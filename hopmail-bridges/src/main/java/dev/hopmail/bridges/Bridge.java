@@ -254,6 +254,8 @@ public final class Bridge implements Executor, AutoCloseable {
         } catch (IllegalArgumentException e) {
             deadLetters.add("invalid", false, inbound, null, String.valueOf(e.getMessage()));
             finish(hold, onKept);
+        } finally {
+            inbound.forgetFields();
         }
     }
 

@@ -94,6 +94,11 @@ final class Inbound {
         }
     }
 
+    /** Its fields take many times its bytes, and only those are counted while it waits. */
+    void forgetFields() {
+        json = null;
+    }
+
     private JsonNode json() {
         try {
             json = json == null ? TREES.readTree(checked()) : json;

@@ -52,7 +52,7 @@ final class SourceOrder {
     private void release(Line first) {
         Queue<Line> woken = new ArrayDeque<>(List.of(first));
         while (!woken.isEmpty()) {
-Line line = woken.remove();
+            Line line = woken.remove();
             while (!line.held.isEmpty() && mayGo(line.held.element())) {
                 Held next = line.held.remove();
                 Queue<Held> fellows = fellowsOf(next);
