@@ -82,7 +82,8 @@ public final class Simulation {
         }
         RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
         Suspensions suspensions = new Suspensions(cluster, seed);
-        Disaster disaster = new Disaster(stage, cluster, load, nemesis, suspensions, upgrade, seed);
+        SpillTrouble spills = new SpillTrouble(cluster, seed);
+        Disaster disaster = new Disaster(stage, cluster, load, nemesis, suspensions, spills, upgrade, seed);
         if (seed % 10 == 3) {
             cluster.hosts().forEach(SimHost::meter);
         }
@@ -94,7 +95,6 @@ public final class Simulation {
         nemesis.start(plan.faultGapNanos());
         HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
         hostDisks.start(4 * plan.faultGapNanos());
-        SpillTrouble spills = new SpillTrouble(cluster, seed);
         spills.start(plan.faultGapNanos());
         suspensions.start(8 * plan.faultGapNanos());
         new Dispatcher(stage, cluster, seed).start();

@@ -106,12 +106,6 @@ public final class RestoreCommand implements Callable<Integer> {
     private String[] switchedOff = {};
 
     @Option(
-            names = "--drop-limits",
-            description =
-                    "Restore a backup from before level 8, although devices then need no approval and each type may command anywhere.")
-    private boolean dropLimits;
-
-    @Option(
             names = "--wait",
             paramLabel = "TIME",
             description = "How long to wait for the new era to serve. Default: 2m.")
@@ -173,7 +167,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restore(RestoreClient client, Site site, Remains remains, Credentials credentials, Runnable lastCheck)
             throws IOException {
-        Plan plan = client.plan(remains, site, this::layout, output::progress, List.of(switchedOff), dropLimits);
+        Plan plan = client.plan(remains, site, this::layout, output::progress, List.of(switchedOff));
         if (salvage) {
             new SalvageConsent(output, plan.losses()).obtain(acceptLoss);
         }
@@ -192,22 +186,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 plan.shutOut(),
                 plan.losses(),
                 new Admissions(map.revoked()).holdsAny(),
-                plan.stopsSwitching());
+                true);
         output.print(report, () -> describe(report, map.trial()));
         if (site.map().twoSites() && !map.twoSites()) {
             output.progress(
                     "The cluster no longer has the layout two-sites, since the list of machines lacks that line.");
-        }
-        if (site.map().policy() != null && map.policy() == null) {
-            output.progress(
-                    "The restored level has no grants, sign-on, approvals or limits on types. Run \"hopmail upgrade finalize\", and set them again.");
-        }
-        if (!plan.stopsSwitching()) {
-            plan.holds()
-                    .forEach(hold -> output.progress(
-                            "The restored level has no holds, so only the hosts that have synced it still obey "
-                                    + hold.label()
-                                    + ". Run \"hopmail upgrade finalize\" before you unlock any device."));
         }
     }
 
@@ -255,11 +238,8 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " since the backup, each removal of a server or a grant, each limit on a type and each approval"
                     + " that you required, and then run: hopmail credentials admit --all");
         }
-        if (report.switchingStopped()) {
-            output.line(
-                    "All switching is stopped. Review \"hopmail hold list\", add the holds that it lacks, and then run:"
-                            + " hopmail hold release restore");
-        }
+        output.line("All switching is stopped. Review \"hopmail hold list\", add the holds that it lacks, and then run:"
+                + " hopmail hold release restore");
         output.line("Each server keeps its old data in before-" + report.era()
                 + " in its data folder, until you delete that.");
         output.line(

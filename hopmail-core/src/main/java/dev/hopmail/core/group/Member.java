@@ -565,7 +565,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 service.rosterStatus(),
                 leaderTransfer.passedOver(),
                 leading ? crossCheck.overdue() : List.of(),
-                Stream.of(sourceWaits.alerts().stream(), health.alerts().stream(), fence.alerts())
+                Stream.of(sourceWaits.alerts().stream(), health.alerts().stream(), fence.alerts(), strangers.alerts())
                         .flatMap(alerts -> alerts)
                         .toList());
     }

@@ -1,10 +1,7 @@
 package dev.hopmail.core.restore;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Policy;
-import dev.hopmail.core.node.Feature;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,12 +11,10 @@ import java.util.stream.Stream;
 final class KnownPolicy {
     private final ClusterMap contents;
     private final Site site;
-    private final boolean kept;
 
-    KnownPolicy(ClusterMap contents, Site site, int level) {
+    KnownPolicy(ClusterMap contents, Site site) {
         this.contents = contents;
         this.site = site;
-        this.kept = Feature.RIGHTS.existsAt(level);
     }
 
     /** For a map of that version. */
@@ -34,9 +29,7 @@ final class KnownPolicy {
     private Policy ofKeptSide(long mapVersion) {
         Policy data = contents.rules();
         Policy running = site.map().rules();
-        if (!kept
-                || changesIn(contents.revoked())
-                        .containsAll(changesIn(site.map().revoked()))) {
+        if (changesIn(contents.revoked()).containsAll(changesIn(site.map().revoked()))) {
             return data;
         } else if (changesIn(site.map().revoked()).containsAll(changesIn(contents.revoked()))) {
             return running.version() > data.version() ? running : data;
@@ -54,27 +47,7 @@ final class KnownPolicy {
 
     /** Whether the policy was changed after the data, and an earlier restore has dropped the result. */
     boolean lostChanges() {
-        return kept
-                && site.map().policy() == null
-                && !changesIn(contents.revoked()).containsAll(changesIn(site.revoked()));
-    }
-
-    /** Refuses a restore after which agents could command what they may not now. */
-    void requireLimitsKept() {
-        Policy running = site.map().rules();
-        if (kept || !running.limitsCommands()) {
-            return;
-        }
-        List<String> limits = new ArrayList<>();
-        if (!running.approvalDevices().isEmpty()) {
-            limits.add("the approval that " + Names.summary(running.approvalDevices()) + " requires");
-        }
-        if (!running.limitedTypes().isEmpty()) {
-            limits.add("the limits on where " + Names.summary(running.limitedTypes()) + " may command");
-        }
-        throw Plan.refusal("the data is from before the upgrade was finalised, so the restore would drop "
-                + String.join(", and ", limits)
-                + ". Restore a later backup. Or place holds in their stead, which hosts keep, and add --drop-limits");
+        return site.map().policy() == null && !changesIn(contents.revoked()).containsAll(changesIn(site.revoked()));
     }
 
     private static Set<String> changesIn(List<String> revoked) {

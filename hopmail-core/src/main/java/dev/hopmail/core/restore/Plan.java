@@ -14,7 +14,6 @@ import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.RosterRewrite;
@@ -36,24 +35,13 @@ public final class Plan {
      *
      * @param layout turns the site's map into the one whose servers and sizes of groups are wanted
      * @param switchedOff servers that the operator says are off, and will not come back by themselves
-     * @param dropsLimits whether data that predates approvals and limits on types may be restored without them
      */
     public record Order(
             String operator,
             long micros,
             RandomGenerator random,
             UnaryOperator<ClusterMap> layout,
-            List<String> switchedOff,
-            boolean dropsLimits) {
-        public Order(
-                String operator,
-                long micros,
-                RandomGenerator random,
-                UnaryOperator<ClusterMap> layout,
-                List<String> switchedOff) {
-            this(operator, micros, random, layout, switchedOff, false);
-        }
-    }
+            List<String> switchedOff) {}
 
     private final Remains remains;
     private final Site site;
@@ -96,9 +84,7 @@ public final class Plan {
         losses = Losses.of(contents, remains, census, site.silent());
         rewrite = new Rewrite(remains, census, map, order.micros());
         holds = site.holds();
-        if (stopsSwitching()) {
-            roster.keepHolds(holds, order.operator(), order.micros(), map.era());
-        }
+        roster.keepHolds(holds, order.operator(), order.micros(), map.era());
     }
 
     private ClusterMap place(ClusterMap contents, ClusterMap wanted) {
@@ -111,10 +97,7 @@ public final class Plan {
         long version = Math.max(restored.restoreStamp(), Math.max(contents.version(), wanted.version()) + 1);
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
-        KnownPolicy policy = new KnownPolicy(contents, site, level());
-        if (!order.dropsLimits()) {
-            policy.requireLimitsKept();
-        }
+        KnownPolicy policy = new KnownPolicy(contents, site);
         boolean informed = remains.continuedAt(site, contents.era()) && !policy.lostChanges();
         List<String> revoked = Stream.of(
                         contents.revoked(),
@@ -225,11 +208,6 @@ public final class Plan {
     /** The level at which the new era begins. */
     public int level() {
         return remains.level();
-    }
-
-    /** Whether the new era has holds. Otherwise only the hosts keep theirs, until the upgrade is finalised again. */
-    public boolean stopsSwitching() {
-        return Feature.HOLDS.existsAt(level());
     }
 
     /** Those that the running servers have. */

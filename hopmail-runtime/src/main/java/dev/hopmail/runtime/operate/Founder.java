@@ -7,6 +7,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.group.Strangers;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 /** Founds a new cluster's roster and homes, once. Its depots form by themselves when the roster has a leader. */
 public final class Founder {
     private static final Duration POLL = Duration.ofMillis(200);
+    /** Time for a running host to find a server that has just started. */
+    private static final Duration HOSTS_REDIAL = Duration.ofSeconds(4);
+
     private static final String RESTORE = "If its servers have lost their data, see hopmail restore --help";
     private static final String AFRESH = ". To begin with no agents instead, run: hopmail found --afresh";
 
@@ -76,6 +80,7 @@ public final class Founder {
             if (silent.isEmpty() && (folder.begun() || awaitFounding(members))) {
                 if (!permitted && !afresh) {
                     requireProofOfNewness(boots);
+                    requireNoOldHost();
                 }
                 permit(boots);
                 permitted = true;
@@ -102,6 +107,21 @@ public final class Founder {
         } else if (!folder.begun() && folder.isCopyOfNew()) {
             throw refusal(folder.path() + " is a copy of the folder that \"hopmail init\" made, which may have founded"
                     + " this cluster since. Use that folder. " + RESTORE + AFRESH);
+        }
+    }
+
+    /** The folder may have come back from an image, with the rest of this machine. A trial's hosts would have too. */
+    private void requireNoOldHost() {
+        for (long began = System.nanoTime(); !map.trial() && System.nanoTime() - began < HOSTS_REDIAL.toNanos(); ) {
+            LockSupport.parkNanos(POLL.toNanos());
+            ask().stream()
+                    .flatMap(member -> member.alerts().stream())
+                    .filter(alert -> alert.kind().equals(Strangers.REMEMBERED))
+                    .findFirst()
+                    .ifPresent(alert -> {
+                        throw refusal("this cluster is not new, since " + alert.subject() + " has run in it before. "
+                                + RESTORE + AFRESH);
+                    });
         }
     }
 

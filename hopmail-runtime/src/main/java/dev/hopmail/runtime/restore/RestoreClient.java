@@ -55,9 +55,9 @@ public final class RestoreClient implements Connection, AutoCloseable {
         return new Site(this, filed == null || Collections.disjoint(filed.servers(), heard.servers()) ? heard : filed);
     }
 
-    /** With no word from an operator that any server is off, or that any limit may go. */
+    /** With no word from an operator that any server is off. */
     public Plan plan(Remains remains, Site site, UnaryOperator<ClusterMap> layout, Consumer<String> progress) {
-        return plan(remains, site, layout, progress, List.of(), false);
+        return plan(remains, site, layout, progress, List.of());
     }
 
     /** As {@link Plan}, on this machine's clock and in this client's name. */
@@ -66,14 +66,12 @@ public final class RestoreClient implements Connection, AutoCloseable {
             Site site,
             UnaryOperator<ClusterMap> layout,
             Consumer<String> progress,
-            List<String> switchedOff,
-            boolean dropsLimits) {
+            List<String> switchedOff) {
         long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         return new Plan(
                 remains.spillingTo(SpillFolder.temporary()),
                 site,
-                new Plan.Order(
-                        credentials.identity().name(), micros, new SecureRandom(), layout, switchedOff, dropsLimits),
+                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout, switchedOff),
                 progress);
     }
 

@@ -215,13 +215,11 @@ public final class Administrator {
     private static boolean refusedForGood(Order order, Throwable error) {
         return error.getCause() instanceof HopmailException refusal
                 && switch (order.request) {
-                    case RosterRequest.Drain _,
-                            RosterRequest.Unlock _,
-                            RosterRequest.Finalize _,
-                            HoldRequest.Release _ -> refusal.problem() == Problem.CONFLICT;
+                    case RosterRequest.Drain _, RosterRequest.Unlock _, HoldRequest.Release _ ->
+                        refusal.problem() == Problem.CONFLICT;
                     case RosterRequest.SetNear _ -> refusal.problem() == Problem.INVALID;
-                    // A restore may have taken the depot back.
-                    case RosterRequest.MoveHosts _ ->
+                    // A restore may have taken back the depot, or the server that is to be left out.
+                    case RosterRequest.MoveHosts _, RosterRequest.Finalize _ ->
                         refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.INVALID;
                     default -> false;
                 };

@@ -29,7 +29,6 @@ public final class SimRestore implements Connection {
     private final ClientNode client;
     private final Site site;
     private final List<String> off;
-    private boolean dropsLimits;
 
     /** Asks the servers. The operator's cluster file is up to date, and the operator knows which servers are off. */
     public SimRestore(SimCluster cluster) {
@@ -56,12 +55,6 @@ public final class SimRestore implements Connection {
         return site;
     }
 
-    /** As with {@code --drop-limits}. */
-    public SimRestore droppingLimits() {
-        dropsLimits = true;
-        return this;
-    }
-
     public Plan plan(Remains remains) {
         return plan(remains, UnaryOperator.identity());
     }
@@ -77,7 +70,7 @@ public final class SimRestore implements Connection {
         return new Plan(
                 remains.spillingTo(SimSpill.temporary(cluster.world().now())),
                 site,
-                new Plan.Order(operator, machine.micros(), random, layout, off, dropsLimits),
+                new Plan.Order(operator, machine.micros(), random, layout, off),
                 _ -> {});
     }
 
@@ -92,9 +85,7 @@ public final class SimRestore implements Connection {
 
     public Plan run(Plan plan) {
         runUnreviewed(plan);
-        if (plan.stopsSwitching()) {
-            cluster.administrator().reviewHolds();
-        }
+        cluster.administrator().reviewHolds();
         return plan;
     }
 

@@ -39,6 +39,7 @@ public final class RollingUpgrade {
     private long finalisedEra;
     private long firstOrderedAt = Long.MAX_VALUE;
     private boolean done;
+    private boolean paused;
 
     /** Before the cluster starts. Its dice are its own, so that it changes no seed that goes without it. */
     public RollingUpgrade(SimCluster cluster, long seed) {
@@ -88,7 +89,15 @@ public final class RollingUpgrade {
         }
     }
 
+    /** Restarts no machine meanwhile. */
+    public void pause(boolean pausing) {
+        paused = pausing;
+    }
+
     private void step() {
+        if (paused) {
+            return;
+        }
         cluster.servers().forEach(this::checkLevel);
         List<SimMachine> behind = machines().stream()
                 .filter(machine -> machine.release().equals(PREVIOUS) && !stragglers.contains(machine))

@@ -20,6 +20,7 @@ import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.fault.SpillTrouble;
 import dev.hopmail.sim.fault.Suspensions;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
@@ -45,6 +46,7 @@ public final class Disaster {
     private final Load load;
     private final Nemesis nemesis;
     private final Suspensions suspensions;
+    private final SpillTrouble spills;
     private final RollingUpgrade upgrade;
     private final Dice dice;
     private final boolean due;
@@ -59,6 +61,7 @@ public final class Disaster {
             Load load,
             Nemesis nemesis,
             Suspensions suspensions,
+            SpillTrouble spills,
             RollingUpgrade upgrade,
             long seed) {
         this.stage = stage;
@@ -67,6 +70,7 @@ public final class Disaster {
         this.load = load;
         this.nemesis = nemesis;
         this.suspensions = suspensions;
+        this.spills = spills;
         this.upgrade = upgrade;
         this.dice = new Dice(Long.reverse(seed) + 2);
         this.due = dice.chance(SHARE_OF_SEEDS);
@@ -120,12 +124,15 @@ public final class Disaster {
             if (tries == TRIES_UNDER_FAULTS) {
                 suspensions.heal();
                 nemesis.heal();
+                spills.heal();
+                upgrade.pause(true);
             } else if (tries > TRIES_UNDER_FAULTS + 2) {
                 throw new Violation("Progress", "a restore fails in a healed cluster");
             }
             map = tryRestore(cut, tries < TRIES_UNDER_FAULTS && dice.chance(0.3));
         }
         world.reach("a cut was restored");
+        upgrade.pause(false);
         stage.eraChanges++;
         stage.restoring = false;
         nemesis.spareDisks(false);
@@ -164,9 +171,7 @@ public final class Disaster {
         ClusterMap map = plan.map();
         world.trace(() -> "announcing era " + map.era());
         rewind(cut, map.era());
-        if (plan.stopsSwitching()) {
-            stage.holds.restoring(map.era());
-        }
+        stage.holds.restoring(map.era());
         try {
             restorer.announce();
         } catch (HopmailException e) {

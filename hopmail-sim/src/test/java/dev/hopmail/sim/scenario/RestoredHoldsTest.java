@@ -91,6 +91,31 @@ class RestoredHoldsTest extends HeldGrid {
         assertStopped(closeAt("host-2"), later.hold().id());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHostsEmergencyStopCoversOtherRegionsOnlyUntilTheReview(boolean late) {
+        Backup backup = new Backup(grid.cluster);
+        hold(HoldScope.EVERYTHING);
+        grid.cluster.hosts().stream()
+                .filter(_ -> late)
+                .forEach(host -> host.machine().kill());
+        emptyServers();
+        restoreUnreviewed(backup);
+        review();
+        settle();
+
+        grid.cluster.hosts().forEach(host -> grid.cluster.restart(host.machine()));
+        grid.runSeconds(10);
+
+        assertThat(holds())
+                .isNotEmpty()
+                .allMatch(status -> status.hold().scope().namesPlace() == late);
+        for (String host : List.of("host-1", "host-2")) {
+            String region = grid.cluster.topology().host(host).region();
+            assertThat(holds()).anyMatch(status -> status.hold().scope().coversHost(region, host));
+        }
+    }
+
     @Test
     void aSalvageKeepsAHoldThatTheRosterHasLost() {
         Images images = new Images(grid.cluster, ClusterMap.ROSTER);

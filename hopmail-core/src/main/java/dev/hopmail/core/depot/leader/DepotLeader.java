@@ -523,7 +523,7 @@ public final class DepotLeader implements DepotEvents {
                 if (offer.term() == context.term()) {
                     // The commit confirms this leader, as a lease needs.
                     session.leases.asked(session.boot());
-                    holds.offered(offer);
+                    holds.offered(session.host, offer);
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, this::sessionBegan));
                 }
             }

@@ -87,10 +87,15 @@ public final class HoldKeeper {
     }
 
     /** A backup may be older than the holds that a host has kept. In any other era a host's word adds none. */
-    public void offered(HostFrame.Offer offer) {
-        if (context.topology().map().statedEra().restored()) {
-            adopt(offer.earlierHolds());
+    public void offered(String host, HostFrame.Offer offer) {
+        if (!context.topology().map().statedEra().restored()) {
+            return;
         }
+        List<Hold> news =
+                offer.earlierHolds().stream().filter(holds.book::lacks).toList();
+        ClusterMap.Host listed = context.topology().host(host);
+        boolean reviewed = holds.version() > 0 && holds.book.active().get(Hold.RESTORE) == null;
+        adopt(reviewed ? LateHolds.confined(news, listed == null ? "" : listed.region(), host) : news);
     }
 
     public void learn(HoldFrame.Book book) {
