@@ -81,9 +81,13 @@ public sealed interface GroupFrame extends Frame {
     @Tag(210)
     record AskTime(long nanos) implements GroupFrame, Control {}
 
-    /** Answers {@link AskTime} with the member's {@linkplain SteadyClock steady clock}, which may be that far ahead. */
+    /**
+     * Answers {@link AskTime} with the member's {@linkplain SteadyClock steady clock}, which may be that far ahead.
+     *
+     * @param leaptMicros how much more time has passed, if the late leaps of its wall clock were suspensions
+     */
     @Tag(211)
-    record Time(long askedNanos, SteadyTime time, long doubtNanos) implements GroupFrame, Control {}
+    record Time(long askedNanos, SteadyTime time, long doubtNanos, @Since(9) long leaptMicros) implements GroupFrame, Control {}
 
     /**
      * From each member to the others.

@@ -1,15 +1,20 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A group's clock that nobody can set: each member's monotonic clock plus an offset, which members learn from each other
  * and keep only in memory. It outlasts any failover. A leader that could learn it from nobody begins a new run.
+ *
+ * <p>If most members' wall clocks leap ahead, it leaps with them. That cannot be told from a suspension of every machine, and
+ * only a late command does harm.
  */
 final class SteadyClock {
     private static final long RENEWAL_NANOS = 5_000_000_000L;
@@ -22,6 +27,12 @@ final class SteadyClock {
     private static final long LONGEST_DOUBT_NANOS = 5_000_000_000L;
     // A restored group counts its terms again, and must not take up a run of its former life.
     private static final int RANDOM_BITS = 12;
+
+    // Machines that wake together may set their clocks minutes apart.
+    private static final long LEAP_KEPT_NANOS = 600_000_000_000L;
+
+    /** The offset at which this clock would show a member's time with its leaps. */
+    private record Claim(long offsetMicros, long nanos) {}
 
     private record Asking(long term, long nanos) {}
 
@@ -41,6 +52,12 @@ final class SteadyClock {
 
     private final Set<String> answeredSinceLeap = new HashSet<>();
     private long waitsUntilNanos;
+
+    /** How far its wall clock has leapt ahead, without this clock following. */
+    private long leaptMicros;
+
+    private long lastLeapNanos;
+    private final Map<String, Claim> claims = new HashMap<>();
 
     /** One that is not {@code kept} never starts, and costs nothing. */
     SteadyClock(Env env, boolean kept) {
@@ -70,18 +87,49 @@ final class SteadyClock {
         if (!kept) {
             return true;
         }
+        noticeLeap();
         long now = env.nanos();
-        long before = wallLeadMicros;
-        wallLeadMicros = wallLeadMicros();
-        if (wallLeadMicros - before > BEHIND_MICROS) {
-            leaptNanos = now;
-            waitsUntilNanos = now + LONGEST_DOUBT_NANOS;
-            answeredSinceLeap.clear();
-        }
         if (leaptNanos != null && (now - waitsUntilNanos > 0 || answeredSinceLeap.containsAll(asked.keySet()))) {
             leaptNanos = null;
         }
         return leaptNanos == null;
+    }
+
+    private void noticeLeap() {
+        long now = env.nanos();
+        long leap = wallLeadMicros() - wallLeadMicros;
+        wallLeadMicros += leap;
+        if (Math.abs(leap) > BEHIND_MICROS) {
+            leaptMicros = Math.max(0, leaptMicros + leap);
+            lastLeapNanos = now;
+        } else if (now - lastLeapNanos > LEAP_KEPT_NANOS) {
+            leaptMicros = 0;
+        }
+        if (leap > BEHIND_MICROS) {
+            leaptNanos = now;
+            waitsUntilNanos = now + LONGEST_DOUBT_NANOS;
+            answeredSinceLeap.clear();
+        }
+    }
+
+    /** Takes the latest time that most of those who answer vouch for. One clock alone never counts. */
+    private void followLeaps() {
+        claims.values().removeIf(claim -> env.nanos() - claim.nanos > 2 * RENEWAL_NANOS);
+        long[] offsets = LongStream.concat(
+                        LongStream.of(offsetMicros + leaptMicros),
+                        claims.values().stream().mapToLong(Claim::offsetMicros))
+                .sorted()
+                .toArray();
+        long vouched = offsets[(offsets.length - 1) / 2];
+        if (offsets.length > 1 && vouched - offsetMicros > BEHIND_MICROS) {
+            set(vouched);
+        }
+    }
+
+    private void set(long offset) {
+        leaptMicros = Math.max(0, leaptMicros - Math.max(0, offset - offsetMicros));
+        offsetMicros = offset;
+        settings++;
     }
 
     /** As its member takes office. A run starts at the wall clock's time, so that entries can give the difference. */
@@ -89,8 +137,11 @@ final class SteadyClock {
         if (kept && run == 0) {
             run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
             offsetMicros = wallLeadMicros();
+            noticeLeap();
+            leaptMicros = 0;
         }
         shedDoubt();
+        followLeaps();
     }
 
     private void shedDoubt() {
@@ -122,11 +173,14 @@ final class SteadyClock {
     }
 
     GroupFrame.Time answer(GroupFrame.AskTime question) {
-        return new GroupFrame.Time(question.nanos(), now(), doubtNanos);
+        noticeLeap();
+        return new GroupFrame.Time(
+                question.nanos(), now(), doubtNanos, env.levels().has(Feature.ONE_VERDICT) ? leaptMicros : 0);
     }
 
     /** A follower takes the latest time that the answer allows, and notes the doubt. A leader's clock never goes back. */
     void heard(String member, GroupFrame.Time answer, boolean leads) {
+        noticeLeap();
         long now = env.nanos();
         if (leaptNanos != null && answer.askedNanos() - leaptNanos >= 0) {
             waitsUntilNanos = answeredSinceLeap.isEmpty() ? now + PATIENCE_NANOS : waitsUntilNanos;
@@ -144,14 +198,22 @@ final class SteadyClock {
         boolean theirsIsBehind = now().micros() - (doubtNanos + roundTrip) / 1_000 - theirs.micros() > BEHIND_MICROS;
         boolean better = !leads && !theirsIsBehind && doubt <= doubtNanos + (now - learntNanos) / DRIFT_DIVISOR;
         if (theirs.run() > run || behind || better) {
+            set(theirs.micros() - answer.askedNanos() / 1_000);
+            if (theirs.run() > run) {
+                leaptMicros = 0;
+                claims.clear();
+            }
             run = theirs.run();
-            offsetMicros = theirs.micros() - answer.askedNanos() / 1_000;
             learntNanos = now;
             doubtNanos = doubt;
-            settings++;
             if (leads) {
                 shedDoubt();
             }
+        }
+        long leastOffset = theirs.micros() - (answer.doubtNanos() + now) / 1_000;
+        claims.put(member, new Claim(leastOffset + answer.leaptMicros(), now));
+        if (leads) {
+            followLeaps();
         }
     }
 }

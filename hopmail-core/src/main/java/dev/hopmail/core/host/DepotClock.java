@@ -5,9 +5,7 @@ import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +30,6 @@ final class DepotClock {
     private static final long WITNESS_NANOS = 2 * RENEWAL_NANOS + 2_000_000_000;
     // Time for a majority to answer, before one witness will do.
     private static final long PATIENCE_NANOS = 2_000_000_000;
-    private static final int LEAPS_KEPT = 64;
     private static final long UNBOUNDED = Long.MAX_VALUE / 4;
 
     /**
@@ -47,11 +44,7 @@ final class DepotClock {
         }
     }
 
-    /** Its own wall clock leapt ahead of the monotonic one at that time, from that lead. */
-    private record Leap(long nanos, long fromMicros) {}
-
     private final Env env;
-    private final Deque<Leap> leaps = new ArrayDeque<>();
     private final Runnable ask;
     private final Map<String, Lead> leads = new HashMap<>();
     private final Set<String> onThisMachine = new HashSet<>();
@@ -163,25 +156,10 @@ final class DepotClock {
         return env.micros() - env.nanos() / 1_000;
     }
 
-    /** How far its own wall clock has leapt ahead of the monotonic one within that time, as over a suspension. */
-    long leaptMicros(long withinMicros) {
-        long leapt = 0;
-        for (Leap leap : leaps) {
-            if ((env.nanos() - leap.nanos) / 1_000 <= withinMicros) {
-                leapt = Math.max(leapt, ownLeadMicros - leap.fromMicros);
-            }
-        }
-        return leapt;
-    }
-
     private void noticeLeap() {
         long before = ownLeadMicros;
         ownLeadMicros = ownLeadMicros();
         if (ownLeadMicros - before > TOLERANCE_MICROS) {
-            leaps.add(new Leap(env.nanos(), before));
-            if (leaps.size() > LEAPS_KEPT) {
-                leaps.remove();
-            }
             forgotNanos = env.nanos() - 1;
             doubtLeadsUntil(env.nanos());
             ask.run();

@@ -17,31 +17,16 @@ final class EffectClock implements InstantSource {
     /** How far it is at least ahead of the monotonic clock, so that a clock that is set back gives the attempt no more time. */
     private final long leadMicros;
 
-    /** How far the host's wall clock was ahead of a command's time, before any suspension. */
-    private final long skewMicros;
-
     EffectClock(Env env, DepotClock clock, DepotFrame.Perform order) {
         this.env = env;
         this.clock = clock;
         this.order = order;
-        this.skewMicros = skewMicros();
         this.leadMicros = byClocks() - env.nanos() / 1_000;
     }
 
     /** Whether nobody can say how old the effect is, since the clocks may have been set back meanwhile. */
     boolean untimed() {
         return order.ageMicros() == DepotFrame.Perform.UNTIMED;
-    }
-
-    /** Its turn may have run on another host. A leap of this one's clock shows a suspension, however wrong that clock is. */
-    private long skewMicros() {
-        Action.Within within = order.within();
-        if (within == null) {
-            return 0;
-        }
-        long leapt = untimed() ? 0 : clock.leaptMicros(order.ageMicros());
-        long byAge = order.effect().recordedMicros() + order.ageMicros();
-        return leapt == 0 ? within.hostSkewMicros() : Math.min(within.hostSkewMicros(), env.micros() - leapt - byAge);
     }
 
     private long byClocks() {
@@ -51,9 +36,8 @@ final class EffectClock implements InstantSource {
         if (within == null || order.effect().read()) {
             return now;
         }
-        // An age misses a turn's wait to be proposed, and a suspension of every machine. The host's wall clock and its
-        // servers' both show those.
-        return Math.max(now, Math.min(env.micros() - skewMicros, clock.micros()));
+        // An age misses time on the network, and a suspension of every machine. Most servers' wall clocks show those.
+        return Math.max(now, clock.micros());
     }
 
     @Override

@@ -166,7 +166,7 @@ public sealed interface Action {
     /**
      * Follows an {@link Act} whose deadline is a duration from its turn. Any other deadline is an instant.
      *
-     * @param hostSkewMicros how far its host's own wall clock was ahead of the turn's time
+     * @param hostSkewMicros how far its host's own wall clock was ahead of the turn's time. Only hosts of 0.7.0 read it
      */
     @Tag(32)
     @Since(8)

@@ -14,6 +14,7 @@ import dev.hopmail.sim.world.World;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Judges commands' deadlines by true time, for {@link EffectsOnce}. No wrong clock gives a command more time than its agent
  * did, and none is tried once its host's clock shows an instant that is its deadline. It gets less once most of a depot has
- * restarted, or from wrong clocks: any one can end an instant, but a duration needs both a host's and a server's.
+ * restarted, or from wrong clocks: any one can end an instant, but a duration needs several.
  */
 public final class Deadlines extends Checker {
     // The slowest monotonic clock loses a twentieth.
@@ -198,12 +199,18 @@ public final class Deadlines extends Checker {
                 * World.MICRO;
     }
 
-    /** Only as much is excused as a host's clock and a server's have both been moved. */
+    /** Only as much is excused as two servers' clocks have both been moved, or a host's and a server's. */
     private long leastOfDuration(long allowed) {
         if (clocksWereRight()) {
             return allowed;
         }
-        long movedMicros = Math.min(spreadMicros(hosts), spreadMicros(servers));
+        long secondServer = servers.stream()
+                .map(server -> spreadMicros(List.of(server)))
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
+        long movedMicros = Math.min(Math.max(spreadMicros(hosts), secondServer), spreadMicros(servers));
         return (long) (allowed / DRIFT) - movedMicros * World.MICRO - CORRECTION_NANOS;
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.parcel.ParcelFrame;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
@@ -25,7 +26,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command says where it acts and which kind of deadline it has, and gets just that. */
 class DeclaredCommandsTest {
@@ -161,12 +161,13 @@ class DeclaredCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 120", "-120, 0"})
-    void readsAndShortCommandsOutlastAJumpOfTheServersClocks(int from, int to) {
-        skewServers(from);
+    @CsvSource({"1, 0, 120", "2, 0, 120", "3, 0, 120", "1, -120, 0", "2, -120, 0", "3, -120, 0"})
+    void readsAndShortCommandsOutlastAJumpOfOneServersClock(int number, int from, int to) {
+        SimMachine server = grid.cluster.servers().get(number - 1).machine();
+        server.skewClock(from * 1_000_000L);
         // A host asks for the time every 10 s, so one of these turns is under way as it hears of the jump.
         grid.runSeconds(15);
-        skewServers(to);
+        server.skewClock(to * 1_000_000L);
         for (int i = 0; i < 12; i++) {
             String device = "breaker-" + i;
             grid.failure = AttemptException.notSent("no connection");
@@ -175,7 +176,7 @@ class DeclaredCommandsTest {
                 turn.read(DeviceRead.at("host-1", GATEWAY, "meter-of-" + device));
             });
             grid.runSeconds(0.6);
-            skewServers(i % 2 == 0 ? from : to);
+            server.skewClock((i % 2 == 0 ? from : to) * 1_000_000L);
             grid.failure = null;
             grid.runSeconds(0.4);
         }
@@ -185,20 +186,51 @@ class DeclaredCommandsTest {
         assertThat(grid.readings).hasSize(12).allMatch(DeviceReading::answered);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {120, -120})
-    void queuedCommandsExpireOnTimeThoughAJumpFellBetweenThem(int jump) {
+    @Test
+    void queuedCommandsExpireOnTimeThoughAJumpBackFellBetweenThem() {
         grid.failure = AttemptException.notSent("no connection");
         record(CLOSE.withoutDeadline());
         record(CLOSE.within(Duration.ofSeconds(30)));
         grid.runSeconds(1);
-        skewServers(jump);
+        skewServers(-120);
         grid.runSeconds(14);
-        record(CLOSE.within(Duration.ofSeconds(jump > 0 ? 5 : 60)));
+        record(CLOSE.within(Duration.ofSeconds(60)));
 
-        grid.runSeconds(jump > 0 ? 6 : 16);
+        grid.runSeconds(16);
 
         assertThat(grid.outcomes).map(Outcome::status).containsExactly(EXPIRED);
+    }
+
+    @Test
+    void aJumpAheadOfTheServersEndsWhatWaitsAndLaterCommandsGetTheirTime() {
+        grid.failure = AttemptException.notSent("no connection");
+        record(CLOSE.withoutDeadline());
+        record(CLOSE.within(Duration.ofSeconds(30)));
+        grid.runSeconds(1);
+        skewServers(120);
+        grid.runSeconds(14);
+        record(CLOSE.within(Duration.ofSeconds(5)));
+
+        grid.runSeconds(4);
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        grid.runSeconds(2);
+        assertThat(grid.statuses()).containsExactly(EXPIRED, EXPIRED);
+    }
+
+    @Test
+    void timeOnTheNetworkCountsAtAHostWhoseClockIsBehind() {
+        grid.cluster.host("host-5").machine().skewClock(-120_000_000);
+        grid.runSeconds(15);
+        Runnable arrive = grid.cluster.network().hold(frame -> frame instanceof ParcelFrame);
+        grid.run(turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.at("host-5", GATEWAY, "breaker", "close").within(Duration.ofSeconds(3)));
+        });
+        grid.runSeconds(6);
+        arrive.run();
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package dev.hopmail.sim.scenario;
 
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
@@ -18,12 +22,13 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Commands that act late or expire early, where nothing that a host can see tells what is right. */
+/** What becomes of commands where nothing that a host can see tells what is right. */
 class KnownCommandIssuesTest {
     private final Substations grid = new Substations(1, 2);
 
-    @KnownIssue
-    void aHostThatFreezesAfterItsLastCheckWritesBeforeItsAgentIsMoved() {
+    /** It has made the same checks as one that does not freeze, so nothing can call its write back. */
+    @Test
+    void aHostThatFreezesAfterItsLastCheckBlocksItsDeviceForEveryAgentUntilItAnswers() {
         grid.nextAttempt = _ -> new CompletableFuture<>();
         grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "close")));
         grid.awaitAttempt();
@@ -32,9 +37,18 @@ class KnownCommandIssuesTest {
         Objects.requireNonNull(grid.cluster.host("host-1").machine().process()).pause(20 * World.SECOND);
         grid.runSeconds(19);
 
-        assertThat(grid.statuses()).isSubsetOf(UNKNOWN);
-        String host = grid.host();
-        rightBehaviour(() -> assertThat(host).isEqualTo("host-1"));
+        assertThat(grid.statuses()).containsExactly(UNKNOWN);
+        String id = grid.attempts.getFirst().id();
+        assertThatThrownBy(() -> grid.await(grid.client.resolveWithPathClear(CREW, id, false))).hasMessageContaining("may yet act");
+        grid.runSeconds(10);
+        grid.await(grid.client.create("other", "Crew", "host-1", null));
+        grid.await(grid.client
+                .sender("ops/other")
+                .send("other", grid.script(turn -> turn.effect(Effect.at("host-1", UNIT, "breaker", "open")))));
+        grid.runSeconds(3);
+
+        assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED);
+        assertThat(grid.attempts).hasSize(1);
     }
 
     @KnownIssue
@@ -51,8 +65,9 @@ class KnownCommandIssuesTest {
         rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(REFUSED));
     }
 
-    @KnownIssue
-    void aCommandOutlastsAJumpOfEveryClock() {
+    /** It looks just like a suspension of every machine, after which the command must not act. */
+    @Test
+    void aJumpOfEveryClockEndsACommand() {
         grid.failure = AttemptException.notSent("no connection");
         grid.run(turn -> turn.effect(Effect.at("host-1", GATEWAY, "breaker", "close")));
         grid.runSeconds(1);
@@ -63,10 +78,11 @@ class KnownCommandIssuesTest {
         grid.failure = null;
         grid.runSeconds(30);
 
-        rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(CONFIRMED));
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        assertThat(grid.operated).isEmpty();
     }
 
-    @KnownIssue
+    @Test
     void aSuspensionOfEveryMachineStretchesNoDurationAtAHostWhoseClockMissedIt() {
         grid.failure = AttemptException.notSent("no connection");
         grid.run(turn ->
@@ -82,7 +98,7 @@ class KnownCommandIssuesTest {
         grid.runSeconds(40);
 
         assertThat(grid.statuses()).hasSize(1);
-        rightBehaviour(() -> assertThat(grid.operated).isEmpty());
+        assertThat(grid.operated).isEmpty();
     }
 
     @KnownIssue

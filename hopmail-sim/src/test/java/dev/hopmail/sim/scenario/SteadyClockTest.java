@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.hopmail.api.Outcome;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
@@ -166,15 +168,14 @@ class SteadyClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "server-1 server-2",
-                "server-2 server-3",
-                "server-1 server-2 server-3",
-                "server-1 host-1",
-                "server-2 host-1"
-            })
-    void aCommandIsSentWhileSomeClocksAreAheadOfItsTimeLimit(String ahead) {
+    @CsvSource({
+        "server-1 server-2, EXPIRED",
+        "server-2 server-3, EXPIRED",
+        "server-1 server-2 server-3, EXPIRED",
+        "server-1 host-1, CONFIRMED",
+        "server-2 host-1, CONFIRMED"
+    })
+    void onlyMostServersClocksEndATimeLimit(String ahead, Outcome.Status status) {
         closeWithin(60);
         grid.cluster.machines().stream()
                 .filter(machine -> ahead.contains(machine.name()))
@@ -183,7 +184,7 @@ class SteadyClockTest {
         grid.failure = null;
         grid.runSeconds(20);
 
-        assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(CONFIRMED);
+        assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(status);
     }
 
     @Test
