@@ -87,7 +87,11 @@ public sealed interface GroupFrame extends Frame {
      * @param leaptMicros how much more time has passed, if the late leaps of its wall clock were suspensions
      */
     @Tag(211)
-    record Time(long askedNanos, SteadyTime time, long doubtNanos, @Since(9) long leaptMicros) implements GroupFrame, Control {}
+    record Time(
+            long askedNanos,
+            SteadyTime time,
+            long doubtNanos,
+            @Since(9) long leaptMicros) implements GroupFrame, Control {}
 
     /**
      * From each member to the others.

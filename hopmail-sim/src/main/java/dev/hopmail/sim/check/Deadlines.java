@@ -38,6 +38,7 @@ public final class Deadlines extends Checker {
     private static final long LEARNING_NANOS = 5 * World.SECOND;
     // A host carries its correction forward by its monotonic clock, which may run fast.
     private static final long CORRECTION_NANOS = World.SECOND / 2;
+    private static final long TOLERANCE_MICROS = 1_000_000;
     // Each reading of a clock drops a fraction of a microsecond.
     private static final long ROUNDING_MICROS = 10;
 
@@ -84,12 +85,18 @@ public final class Deadlines extends Checker {
         proposed.put(command, new Allowance(kind, world.now(), turnBeganNanos, lag, nanos));
     }
 
-    /** The time that must not be past that command's deadline. Wrong clocks put a duration's off by as much as they have differed. */
+    /**
+     * The time that must not be past that command's deadline. A duration goes by true time, and a host may be a second off its
+     * servers as it records the command and again as it tries it. Only two wrong servers, or one and a host, excuse more.
+     */
     long judgedAt(String id, long hostMicros) {
+        noteCluster();
         Allowance allowance = allowances.get(id);
-        return allowance != null && allowance.kind() == Kind.INSTANT
-                ? hostMicros
-                : hostMicros - spreadMicros(machines.values());
+        if (clocksWereRight() || (allowance != null && allowance.kind() == Kind.INSTANT)) {
+            return hostMicros;
+        }
+        long bySpread = hostMicros - spreadMicros(machines.values());
+        return Math.max(bySpread, SimMachine.trueMicros(world) - misleadingMicros() - 2 * TOLERANCE_MICROS);
     }
 
     void committed(String id, long command) {
@@ -199,22 +206,28 @@ public final class Deadlines extends Checker {
                 * World.MICRO;
     }
 
-    /** Only as much is excused as two servers' clocks have both been moved, or a host's and a server's. */
     private long leastOfDuration(long allowed) {
         if (clocksWereRight()) {
             return allowed;
         }
-        long secondServer = servers.stream()
+        return (long) (allowed / DRIFT) - misleadingMicros() * World.MICRO - CORRECTION_NANOS;
+    }
+
+    /** How far two servers' clocks have both been moved, or a host's and a server's. */
+    private long misleadingMicros() {
+        return Math.min(Math.max(spreadMicros(hosts), secondServersSpreadMicros()), spreadMicros(servers));
+    }
+
+    private long secondServersSpreadMicros() {
+        return servers.stream()
                 .map(server -> spreadMicros(List.of(server)))
                 .sorted(Comparator.reverseOrder())
                 .skip(1)
                 .findFirst()
                 .orElse(0L);
-        long movedMicros = Math.min(Math.max(spreadMicros(hosts), secondServer), spreadMicros(servers));
-        return (long) (allowed / DRIFT) - movedMicros * World.MICRO - CORRECTION_NANOS;
     }
 
-    private boolean clocksWereRight() {
+    boolean clocksWereRight() {
         return machines.values().stream()
                 .allMatch(machine -> machine.clockSetSince(0).isEmpty());
     }

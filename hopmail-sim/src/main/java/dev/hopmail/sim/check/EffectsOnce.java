@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +44,9 @@ public final class EffectsOnce extends Checker implements Observer {
 
         @Nullable
         String place;
+
+        /** Its agent's incarnation at the latest attempt. */
+        long triedAs;
 
         boolean withdrawn;
         boolean handedOver;
@@ -87,7 +91,12 @@ public final class EffectsOnce extends Checker implements Observer {
         }
     }
 
-    private static final Pattern HOLD = Pattern.compile("(?:stopped|withdrawn) by hold \\S+ on (?:device (\\S+))?");
+    private static final Pattern HOLD = Pattern.compile("(?:stopped|withdrawn) by hold (\\S+) on (?:device (\\S+))?");
+    private static final Pattern BLOCK = Pattern.compile("(?:stopped|withdrawn) by the unknown outcome of (\\S+),");
+    // A depot needs the roster for a command that is three seconds old, by a clock that may run fast.
+    private static final long LEAST_UNCHECKED_NANOS = 2_500 * World.MILLI;
+
+    private record Release(long nanos, BooleanSupplier knownToAll) {}
 
     private record Key(String agent, @Nullable String place, String device) {}
 
@@ -105,11 +114,20 @@ public final class EffectsOnce extends Checker implements Observer {
     private final Set<String> resolving = new HashSet<>();
     private final Set<String> withheld = new HashSet<>();
     private boolean restored;
+    /** When the turn began, by the number in its command. */
+    private final Map<Long, Long> recordedNanos = new HashMap<>();
+
+    private final Map<String, Release> releases = new HashMap<>();
+    /** By host and device, the command without ids that last ended unknown there before its agent had moved. */
+    private final Map<List<String>, Entry> blocks = new HashMap<>();
+
+    private final World world;
 
     private final Deadlines deadlines;
 
     EffectsOnce(World world, Deadlines deadlines) {
         super(world);
+        this.world = world;
         this.deadlines = deadlines;
     }
 
@@ -163,15 +181,57 @@ public final class EffectsOnce extends Checker implements Observer {
             withheld.add(outcome.id());
         }
         Entry entry = effects.get(outcome.id());
-        if (entry != null && blamesHold(outcome)) {
+        if (entry != null
+                && (blamesHold(entry, outcome) || blamesUnknown(entry, outcome) || blamesRoster(entry, outcome))) {
             entry.withdrawn = true;
         }
     }
 
-    /** Whether the detail names a hold that covers that device at some host. */
-    private static boolean blamesHold(Outcome outcome) {
+    /** A handler has recorded the command with that number. */
+    public void recording(long command, long turnBeganNanos) {
+        recordedNanos.put(command, turnBeganNanos);
+    }
+
+    /** Every depot has confirmed that hold's release. {@code knownToAll} says whether there have been no others since. */
+    public void releasedEverywhere(String hold, BooleanSupplier knownToAll) {
+        releases.putIfAbsent(hold, new Release(world.now(), knownToAll));
+    }
+
+    private long recordedNanos(Entry entry) {
+        return recordedNanos.getOrDefault(entry.recorded.command(), 0L);
+    }
+
+    /** Whether the detail names a hold that covers that device at some host, and had not ended before the command. */
+    private boolean blamesHold(Entry entry, Outcome outcome) {
         Matcher hold = HOLD.matcher(outcome.detail());
-        return hold.find() && (hold.group(1) == null || hold.group(1).equals(outcome.device()));
+        if (!hold.find()) {
+            return false;
+        }
+        Release release = releases.get(hold.group(1));
+        require(
+                release == null
+                        || release.nanos() >= recordedNanos(entry)
+                        || !release.knownToAll().getAsBoolean(),
+                () -> outcome.id() + " was stopped by a hold that had ended: " + outcome.detail());
+        return hold.group(2) == null || hold.group(2).equals(outcome.device());
+    }
+
+    /** Whether it names another agent's command for that device, which has or may have ended unknown. */
+    private boolean blamesUnknown(Entry entry, Outcome outcome) {
+        Matcher block = BLOCK.matcher(outcome.detail());
+        Entry other = block.find() ? effects.get(block.group(1)) : null;
+        if (other == null || !other.recorded.device().equals(outcome.device())) {
+            return false;
+        }
+        world.reach("an unknown outcome stopped another agent's command");
+        return !other.agent.equals(entry.agent)
+                && (other.outcome == null || other.outcome == Outcome.Status.UNKNOWN)
+                && (entry.recorded.kind().shared || other.host.equals(entry.host));
+    }
+
+    private boolean blamesRoster(Entry entry, Outcome outcome) {
+        return outcome.detail().contains("holds could not be checked")
+                && (world.now() - recordedNanos(entry) >= LEAST_UNCHECKED_NANOS || !deadlines.clocksWereRight());
     }
 
     private void heard(String agent, String id, Outcome.Status status) {
@@ -192,6 +252,13 @@ public final class EffectsOnce extends Checker implements Observer {
             return;
         }
         entry.outcome = status;
+        if (status == Outcome.Status.UNKNOWN
+                && !restored
+                && entry.place != null
+                && !entry.recorded.kind().storesIds
+                && entry.moves.incarnation() == entry.triedAs) {
+            blocks.put(List.of(entry.place, entry.recorded.device()), entry);
+        }
         boolean truthful = switch (status) {
             case CONFIRMED -> entry.acted;
             case REFUSED -> !entry.acted && (entry.handedOver || entry.mayBeGivenUp());
@@ -267,6 +334,11 @@ public final class EffectsOnce extends Checker implements Observer {
                     entry.host.equals(host),
                     () -> id + " went to the device at " + host + ", and is for " + entry.host);
             entry.place = host;
+            entry.triedAs = command.incarnation();
+            Entry block = blocks.get(List.of(host, command.device()));
+            require(
+                    block == null || block.equals(entry) || resolving.contains(block.recorded.effect()),
+                    () -> id + " was tried while its device's state was unknown");
         }
     }
 

@@ -5,6 +5,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.check.DeviceKind;
+import dev.hopmail.sim.check.DevicesInTurn;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
@@ -102,6 +103,7 @@ public final class Devices {
     private final class Wire implements Connector {
         private final SimProcess host;
         private final DeviceKind kind;
+        private final DevicesInTurn turns = new DevicesInTurn(stage.world);
 
         Wire(SimProcess host, DeviceKind kind) {
             this.host = host;
@@ -127,6 +129,9 @@ public final class Devices {
             String place = host.machine().name();
             stage.locks.handed(command, kind.shared);
             stage.holds.handed(command);
+            if (!kind.shared) {
+                turns.handed(command, answer);
+            }
             stage.lastDevice = command.device();
             if (!inLostFuture(command)) {
                 stage.ledger

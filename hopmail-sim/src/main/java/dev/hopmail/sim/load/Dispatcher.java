@@ -90,7 +90,19 @@ public final class Dispatcher {
         long due = releaseAt.computeIfAbsent(id, _ -> stage.world.now() + dice.anyScale(World.MILLI, 6 * World.SECOND));
         if (stage.world.now() >= due && !id.equals(Hold.RESTORE) && machine.up()) {
             stage.holds.releasing(id, stage.ledger.effectsOnce().unfinished());
-            var _ = asked.releaseHold(id);
+            var _ = asked.releaseHold(id).thenAccept(unconfirmed -> {
+                if (unconfirmed.isEmpty()) {
+                    stage.ledger.effectsOnce().releasedEverywhere(id, this::depotsAreOld);
+                }
+            });
         }
+    }
+
+    /** A new depot takes every past hold for one that its first commands have outwaited. */
+    private boolean depotsAreOld() {
+        return stage.eraChanges == 0
+                && cluster.founding()
+                        .usedDepots()
+                        .containsAll(cluster.topology().usedDepots());
     }
 }

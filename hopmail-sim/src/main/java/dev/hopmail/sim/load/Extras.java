@@ -12,10 +12,18 @@ import dev.hopmail.sim.world.Dice;
  * @param freeze how likely a host is to freeze between its last check of a command and its write
  * @param unruly callers cancel their futures and close without waiting, and copies of orders come late
  * @param flood how many letters a client sends at once to an agent that has been paused for them, or 0
+ * @param common how likely a worker's command or read is for a device that all workers use
  */
 public record Extras(
-        boolean recall, double stay, double purge, long memoryBytes, double freeze, boolean unruly, int flood) {
-    public static final Extras NONE = new Extras(false, 0, 0, 0, 0, false, 0);
+        boolean recall,
+        double stay,
+        double purge,
+        long memoryBytes,
+        double freeze,
+        boolean unruly,
+        int flood,
+        double common) {
+    public static final Extras NONE = new Extras(false, 0, 0, 0, 0, false, 0, 0);
 
     /** From dice of their own, so that a new extra changes no seed that goes without it. */
     public static Extras draw(long seed) {
@@ -27,6 +35,7 @@ public record Extras(
                 dice.chance(0.15) ? dice.anyScale(24 << 10, 256 << 10) : 0,
                 dice.chance(0.25) ? 0.02 : 0,
                 dice.chance(0.25),
-                dice.chance(0.15) ? dice.between(300, 900) : 0);
+                dice.chance(0.15) ? dice.between(300, 900) : 0,
+                dice.chance(0.3) ? 0.6 : 0);
     }
 }

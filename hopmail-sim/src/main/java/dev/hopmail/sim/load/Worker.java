@@ -268,7 +268,8 @@ public sealed class Worker implements Agent permits PickyWorker {
     }
 
     private String device(Turn turn, DeviceKind kind) {
-        return kind + "-" + dice.between(0, 1) + "-of-" + turn.self();
+        boolean common = stage.extras.common() > 0 && dice.chance(stage.extras.common());
+        return kind + (common ? "-of-all" : "-" + dice.between(0, 1) + "-of-" + turn.self());
     }
 
     @SuppressWarnings("deprecation")
@@ -296,6 +297,7 @@ public sealed class Worker implements Agent permits PickyWorker {
             effect = effect.withoutDeadline();
         }
         String id = turn.effect(effect);
+        stage.ledger.effectsOnce().recording(command, turnBeganNanos);
         if (mayExpire || !kind.storesIds) {
             stage.ledger.effectsOnce().deadlines().allowed(command, turnBeganNanos, turn.now(), nanos, instant);
         }

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.parcel.ParcelFrame;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
@@ -15,6 +14,7 @@ import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
+import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;

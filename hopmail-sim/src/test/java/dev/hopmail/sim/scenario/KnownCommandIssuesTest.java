@@ -1,16 +1,15 @@
 package dev.hopmail.sim.scenario;
 
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.hopmail.sim.scenario.Substations.CREW;
-import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
 import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
+import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
@@ -21,6 +20,7 @@ import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** What becomes of commands where nothing that a host can see tells what is right. */
 class KnownCommandIssuesTest {
@@ -39,7 +39,8 @@ class KnownCommandIssuesTest {
 
         assertThat(grid.statuses()).containsExactly(UNKNOWN);
         String id = grid.attempts.getFirst().id();
-        assertThatThrownBy(() -> grid.await(grid.client.resolveWithPathClear(CREW, id, false))).hasMessageContaining("may yet act");
+        assertThatThrownBy(() -> grid.await(grid.client.resolveWithPathClear(CREW, id, false)))
+                .hasMessageContaining("may yet act");
         grid.runSeconds(10);
         grid.await(grid.client.create("other", "Crew", "host-1", null));
         grid.await(grid.client

@@ -1,7 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.hopmail.api.Outcome;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command's age outlasts its leaders, its hosts and its hops. It is lost only with its whole depot, and then it expires. */
