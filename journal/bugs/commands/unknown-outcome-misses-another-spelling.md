@@ -6,10 +6,8 @@
 
 **Cause.** Unknown outcomes compared exact names, and holds folded ones.
 
-**Fix.** They are indexed by the folded name, and follow the register under any spelling. The register gives no second spelling to another host.
+**Fix.** They are indexed by the folded name, and follow the register under any spelling. A restore's lock covers every spelling too. The register gives no second spelling to another host.
 
 **Test.** The script, and `DeviceHistoryTest`.
 
 **Cost.** Two devices of one host whose names differ only so now block each other.
-
-**What is left.** A restore's locks still compare exact names.

@@ -1,5 +1,6 @@
 package dev.hopmail.core.lock;
 
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.codec.Since;
 import java.util.List;
@@ -30,9 +31,10 @@ public record Clearance(
         return judgedIn == era;
     }
 
-    /** Under any connector, since the same device is behind one whatever its settings say now. */
+    /** Under any spelling and connector, since the same device is behind one whatever its settings say now. */
     public boolean locks(String device) {
-        return locked.contains(device) || (wholeHost && !except.contains(device));
+        return (!locked.isEmpty() && locked.stream().map(HoldScope::fold).anyMatch(HoldScope.fold(device)::equals))
+                || (wholeHost && !except.contains(device));
     }
 
     public boolean allows(CommandNote command) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -113,10 +114,10 @@ final class DeviceChanges {
         locks.all().stream()
                 .map(Lock::target)
                 .filter(target -> !host.isEmpty() && !target.host().equals(host))
-                .forEach(target -> lockedAt.put(target.device(), target.host()));
+                .forEach(target -> lockedAt.put(HoldScope.fold(target.device()), target.host()));
         for (String device : devices) {
             String from = register.hostOf(device);
-            String holder = locks.covers(from, device) ? from : lockedAt.get(device);
+            String holder = locks.covers(from, device) ? from : lockedAt.get(HoldScope.fold(device));
             if (holder != null) {
                 throw new HopmailException(
                         Problem.CONFLICT,

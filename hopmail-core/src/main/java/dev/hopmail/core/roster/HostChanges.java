@@ -58,6 +58,10 @@ public final class HostChanges {
         DeviceGuards guards = new DeviceGuards(decision.state, poll);
         int together = newDistrict ? addDepot(depots, fresh.getFirst().region()) : 0;
         for (Host host : fresh) {
+            if (!districtSizes.containsKey(host.region())
+                    && topology.districtSizes(host.region()).isEmpty()) {
+                requireDistinct(host.region());
+            }
             SequencedMap<Integer, Integer> sizes =
                     districtSizes.computeIfAbsent(host.region(), topology::districtSizes);
             int depot = newDistrict ? together : host.depot();
@@ -71,6 +75,17 @@ public final class HostChanges {
         decision.edit(new RosterRecord.Edited(List.of(), depots, seated, List.of(), List.of()));
         auditDistricts(depots);
         decision.audit("add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
+    }
+
+    /** A hold on the other region would seem to cover this one. */
+    private void requireDistinct(String region) {
+        map.hosts().stream()
+                .map(Host::region)
+                .filter(region::equalsIgnoreCase)
+                .findFirst()
+                .ifPresent(other -> {
+                    throw new IllegalArgumentException("the cluster spells the region " + region + " as " + other);
+                });
     }
 
     /** A region's districts take turns, so that neighbours who join together do not share a leader. */

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,7 @@ import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -123,5 +125,25 @@ class DeviceHistoryTest extends HeldGrid {
                 .hasMessageContaining("by its name first");
         give(new RosterRequest.Revoke(RosterState.revocationOfHost("host-2")));
         assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("has been removed");
+    }
+
+    @Test
+    void aRestoresLockCoversAnotherSpelling() {
+        restore(loseATrip());
+        order(turn -> turn.effect(Effect.of(GATEWAY, "Breaker-7", "trip")));
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.outcomes)
+                .singleElement()
+                .matches(outcome -> outcome.detail().contains("a restore has locked"));
+    }
+
+    @Test
+    void aRegionHasOneSpelling() {
+        String region = grid.cluster.topology().regionOfHost("host-1").toUpperCase(Locale.ROOT);
+        var added =
+                new RosterRequest.AddHosts(List.of(new ClusterMap.Host("new", region, "machine-new", 0, false)), false);
+
+        assertThatThrownBy(() -> give(added)).hasMessageContaining("spells the region");
     }
 }
