@@ -34,7 +34,6 @@ public final class HoldKeeper {
     private static final int SPREAD_TICKS = 200;
 
     private final GroupContext<DepotRecord> context;
-    private final DepotState state;
     private final DepotHolds holds;
     private final HostSessions hosts;
     private final HoldReports reports;
@@ -45,7 +44,6 @@ public final class HoldKeeper {
 
     public HoldKeeper(GroupContext<DepotRecord> context, DepotState state, HostSessions hosts) {
         this.context = context;
-        this.state = state;
         this.holds = state.holds;
         this.hosts = hosts;
         this.reports = new HoldReports(context, state, hosts);
