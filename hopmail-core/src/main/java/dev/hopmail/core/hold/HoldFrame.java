@@ -3,6 +3,7 @@ package dev.hopmail.core.hold;
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
 import java.util.Map;
@@ -65,4 +66,14 @@ public sealed interface HoldFrame extends Frame {
     @Tag(208)
     @Since(8)
     record Rewired(long mapVersion, Map<String, String> hosts) implements HoldFrame {}
+
+    /** From a restored depot to the roster, with devices and shared connectors. */
+    @Tag(212)
+    @Since(9)
+    record AskLocks(List<Target> targets) implements HoldFrame {}
+
+    /** Its answer. One counts as locked until every host that may have commanded it has reported. */
+    @Tag(213)
+    @Since(9)
+    record Locks(List<Target> locked, List<Target> free) implements HoldFrame {}
 }

@@ -9,6 +9,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -100,6 +102,23 @@ final class LockDesk {
                 .filter(target -> !state.locks.has(target))
                 .<RosterRecord>map(target -> new RosterRecord.Locking(new LockRecord.Held(Lock.unproved(target))))
                 .toList();
+    }
+
+    static HoldFrame.Locks sort(RosterState state, HoldFrame.AskLocks question) {
+        Map<Boolean, List<Target>> parted =
+                question.targets().stream().collect(Collectors.partitioningBy(target -> mayBeLocked(state, target)));
+        return new HoldFrame.Locks(parted.getOrDefault(true, List.of()), parted.getOrDefault(false, List.of()));
+    }
+
+    private static boolean mayBeLocked(RosterState state, Target target) {
+        if (!target.connector().isEmpty()) {
+            return state.locks.has(target)
+                    || !state.locks
+                            .yetToLock(List.of(target.connector()), state.map())
+                            .isEmpty();
+        }
+        return state.locks.covers(target.host(), target.device())
+                || (state.topology().host(target.host()) != null && state.locks.awaits(target.host(), state.map()));
     }
 
     static RosterAnswer.Locks list(RosterState state, RosterRequest.ListLocks query) {

@@ -501,6 +501,8 @@ public final class Roster implements Service<RosterRecord> {
             exchangeHolds(link, ask);
         } else if (frame instanceof PollFrame.Word word) {
             polls.heard(link.peerGroup(), word);
+        } else if (frame instanceof HoldFrame.AskLocks question && context.leading() && state.founded()) {
+            link.send(LockDesk.sort(state, question));
         } else if (frame instanceof HoldFrame.Locate question && context.leading() && state.founded()) {
             link.send(HoldDesk.locate(state, question));
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {

@@ -377,6 +377,7 @@ public final class DepotLeader implements DepotEvents {
             case HoldFrame.Changed _ -> holds.ask();
             case HoldFrame.Book book -> holds.learn(book);
             case HoldFrame.Current word -> bookCheck.heard(word);
+            case HoldFrame.Locks answer -> effects.heard(answer);
             case HoldFrame.Rewired answer -> unknownOutcomes.rewired(answer);
             case HoldFrame.Spread spread -> holds.adopt(spread.holds());
             case HoldFrame.Unknown word -> unknownOutcomes.adopt(word.outcomes());

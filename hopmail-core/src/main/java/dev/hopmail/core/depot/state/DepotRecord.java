@@ -144,7 +144,7 @@ public sealed interface DepotRecord {
             long effect,
             @Since(4) long boot) implements DepotRecord {}
 
-    /** Only logs before format 3 hold it. */
+    /** From format 3 on it is only for a command that may repeat one which a restore has lost. */
     @Tag(12)
     record EndEffect(String agent, long incarnation, long effect, Outcome.Status status, String detail)
             implements DepotRecord {}

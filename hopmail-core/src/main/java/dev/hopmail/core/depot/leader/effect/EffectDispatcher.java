@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.AgentSession;
@@ -17,6 +18,7 @@ import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Stranded;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.uplink.Deadline;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -51,6 +53,10 @@ public final class EffectDispatcher implements Reviewer {
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
     private static final long OVERDUE_AFTER_START_MICROS = 60_000_000;
 
+    private static final String MAY_REPEAT =
+            "it may repeat a command that the backup lacks, since a restore has locked its"
+                    + " device, or may have. See: hopmail locks. It was not sent: ";
+
     /** Takes an agent back to the host that it chose. */
     public interface WayBack {
         /** Says what is wrong with that host, or null if the agent is going or soon will. */
@@ -64,6 +70,7 @@ public final class EffectDispatcher implements Reviewer {
     private final OpenAttempts openAttempts;
     private final OffLimits offLimits;
     private final BookCheck bookCheck;
+    private final LockCheck lockCheck;
     private final DeviceLines lines;
     private final Endings endings;
     private final Uplinks uplinks;
@@ -85,6 +92,7 @@ public final class EffectDispatcher implements Reviewer {
         this.context = context;
         this.wayBack = wayBack;
         this.wake = wake;
+        this.lockCheck = new LockCheck(context);
         this.endings = new Endings(context);
         this.lines = new DeviceLines(context.env(), state, agent -> wakeIn(agent, Progress.of(agent), 0));
     }
@@ -96,10 +104,15 @@ public final class EffectDispatcher implements Reviewer {
 
     public void tick() {
         offLimits.tick(wake);
+        lockCheck.tick();
         endings.tick(this::judgeAfresh);
         if (++ticks % TIDY_TICKS == 0) {
             lines.tidy();
         }
+    }
+
+    public void heard(HoldFrame.Locks answer) {
+        lockCheck.heard(answer);
     }
 
     private void judgeAfresh(Resident agent) {
@@ -311,6 +324,11 @@ public final class EffectDispatcher implements Reviewer {
                 uplinks.soundMicros(agent.host));
     }
 
+    private boolean pastDeadline(Resident agent, Effects.Pending effect) {
+        long deadline = effect.act().deadlineMicros();
+        return deadline != 0 && micros(agent, effect) > deadline;
+    }
+
     private void expire(Resident agent, Progress progress) {
         agent.effects.expiring().forEach(sameKind -> expire(agent, progress, sameKind));
     }
@@ -355,10 +373,11 @@ public final class EffectDispatcher implements Reviewer {
         progress.recordedSeen = agent.effects.recorded();
         for (Effects.Pending effect : agent.effects.newestWhile(queued -> queued.number() > judged)) {
             if (!(offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal)) {
+                lockCheck.prepare(agent, effect);
                 continue;
             }
             if (!effect.released()) {
-                abandon(agent, effect, false, refusal.why());
+                refuse(agent, effect, refusal);
             } else if (effect.attempts().withdrawnBy().isEmpty()) {
                 context.propose(new DepotRecord.Withdraw(agent.name, agent.incarnation, effect.number(), refusal.by()));
             }
@@ -385,12 +404,38 @@ public final class EffectDispatcher implements Reviewer {
         }
     }
 
+    /** An obstacle that an operator can see is reason enough, also at a locked device. */
+    private void refuse(Resident agent, Effects.Pending effect, Verdict.Refuse refusal) {
+        end(
+                agent,
+                effect,
+                new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), false, refusal.why()));
+    }
+
     private void abandon(Resident agent, Effects.Pending effect, boolean expired, String reason) {
-        Progress progress = Progress.of(agent);
-        if (!progress.busy(effect.number())
-                && endings.propose(
+        switch (lockCheck.standing(agent, effect)) {
+            case FREE ->
+                end(
                         agent,
-                        new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), expired, reason))) {
+                        effect,
+                        new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), expired, reason));
+            case LOCKED ->
+                end(
+                        agent,
+                        effect,
+                        new DepotRecord.EndEffect(
+                                agent.name,
+                                agent.incarnation,
+                                effect.number(),
+                                Outcome.Status.UNKNOWN,
+                                MAY_REPEAT + reason));
+            case UNHEARD -> wakeIn(agent, Progress.of(agent), POLL_NANOS);
+        }
+    }
+
+    private void end(Resident agent, Effects.Pending effect, DepotRecord ending) {
+        Progress progress = Progress.of(agent);
+        if (!progress.busy(effect.number()) && endings.propose(agent, ending)) {
             progress.enter(effect.number(), new Phase.Ending());
         }
     }
@@ -423,7 +468,7 @@ public final class EffectDispatcher implements Reviewer {
         }
         boolean noRoom = effect.act().read()
                 && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full());
-        long wait = noRoom || heldByPause(agent, effect) || heldByDrain(agent, effect)
+        long wait = noRoom || pastDeadline(agent, effect) || heldByPause(agent, effect) || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {
@@ -446,7 +491,7 @@ public final class EffectDispatcher implements Reviewer {
     /** Says whether the effect may go on. */
     private boolean obey(Verdict verdict, Resident agent, Effects.Pending effect) {
         switch (verdict) {
-            case Verdict.Refuse refusal -> abandon(agent, effect, false, refusal.why());
+            case Verdict.Refuse refusal -> refuse(agent, effect, refusal);
             case Verdict.Wait _ -> wakeIn(agent, Progress.of(agent), POLL_NANOS);
             case Verdict.Go _ -> {}
         }
@@ -522,12 +567,11 @@ public final class EffectDispatcher implements Reviewer {
 
     /** Only the commit of an attempt's release leads here, so no attempt is made twice. */
     public void released(Resident agent, Effects.Pending effect) {
-        long deadline = effect.act().deadlineMicros();
         Holders.Holder holder = effect.attempts().holders().latest();
         lines.occupy(agent, effect);
         if (offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal) {
             unsent(agent, effect, HostFrame.Performed.Result.FAILED, refusal.why());
-        } else if (deadline != 0 && micros(agent, effect) > deadline) {
+        } else if (pastDeadline(agent, effect)) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
         } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
             unsent(agent, effect, HostFrame.Performed.Result.PUT_OFF, agent.host + " was out of reach");

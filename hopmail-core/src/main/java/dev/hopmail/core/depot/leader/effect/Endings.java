@@ -28,7 +28,7 @@ final class Endings {
     }
 
     /** Says whether it did. An agent's turn lasts for its whole review. */
-    boolean propose(Resident agent, DepotRecord.Abandon record) {
+    boolean propose(Resident agent, DepotRecord record) {
         if (committing >= (agent.effects.size() <= FEW_COMMANDS ? MOST_WITH_FEW : MOST_UNCOMMITTED)) {
             waiting.add(agent);
             return false;
