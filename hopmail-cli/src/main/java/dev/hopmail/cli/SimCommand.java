@@ -8,6 +8,7 @@ import dev.hopmail.sim.Simulation;
 import dev.hopmail.sim.Tally;
 import dev.hopmail.sim.TwoSitesSimulation;
 import dev.hopmail.sim.source.SourceSimulation;
+import dev.hopmail.sim.station.StationSimulation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class SimCommand implements Callable<Integer> {
 
     @Option(names = "--sources", description = "Instead, have bridges and a connector replay logs.")
     private boolean sources;
+
+    @Option(names = "--stations", description = "Instead, have a station repeat events to failing spools.")
+    private boolean stations;
 
     @Option(names = "--two-sites", description = "Instead, lose one of two sites, fail over and rejoin.")
     private boolean twoSites;
@@ -91,6 +95,10 @@ final class SimCommand implements Callable<Integer> {
         if (sources) {
             SourceSimulation replay = new SourceSimulation(seed);
             return (trace ? replay.tracing(output.out()::println) : replay).run();
+        }
+        if (stations) {
+            StationSimulation station = new StationSimulation(seed);
+            return (trace ? station.tracing(output.out()::println) : station).run();
         }
         if (twoSites) {
             TwoSitesSimulation sites = new TwoSitesSimulation(seed);

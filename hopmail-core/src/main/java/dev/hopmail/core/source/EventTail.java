@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param entries oldest first. Each is a digest, whose lowest 16 bits are replaced by its reporter's tag
  * @param start the place of the first entry, and so the number of those that were dropped
- * @param chunkMicros for each whole chunk of entries, when its last was taken
- * @param droppedMicros the same for the last chunk that was dropped
+ * @param chunks the end of the last chunk of entries that was dropped, and of each whole one since
+ * @param oldestMicros the time of the first event
  * @param newestMicros the latest time of any event
  * @param reporters the one that reported last comes last
  */
@@ -18,30 +18,47 @@ import java.util.List;
 public record EventTail(
         long[] entries,
         long start,
-        long[] chunkMicros,
-        long droppedMicros,
+        List<ChunkEnd> chunks,
+        long oldestMicros,
         long newestMicros,
         int nextTag,
         List<Reporter> reporters) {
-    public static final EventTail NONE = new EventTail(new long[0], 0, new long[0], 0, 0, 0, List.of());
+    public static final EventTail NONE = new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, List.of());
 
     private static final int OBJECT_BYTES = 128;
+
+    /** When the chunk's last event was taken, and the latest time of any event by then. */
+    @Since(9)
+    public record ChunkEnd(long takenMicros, long newestMicros) {}
 
     /**
      * One host's place in the tail.
      *
-     * @param next the first place that it may still repeat
+     * @param skipped the first place that it may have passed over
+     * @param next the place that follows its last repeat
      * @param last the latest place that it has repeated or filled, or -1
+     * @param mirrors whether it has repeated any event under this boot
      * @param strayed whether it has brought a new event since it last repeated one or reached the end
-     * @param told whether its last event was withheld, and the agent has had a gap for that
-     * @param takenMicros when it took its last event
+     * @param micros the time of its last event
+     * @param takenMicros when it took that
+     * @param toldMicros when it took the event for which the agent last had a gap, or 0 if it has brought a new one since
      */
     @Since(9)
     public record Reporter(
-            String host, String boot, int tag, long next, long last, boolean strayed, boolean told, long takenMicros) {}
+            String host,
+            String boot,
+            int tag,
+            long skipped,
+            long next,
+            long last,
+            boolean mirrors,
+            boolean strayed,
+            long micros,
+            long takenMicros,
+            long toldMicros) {}
 
     long bytes() {
-        long bytes = OBJECT_BYTES + (long) Long.BYTES * (entries.length + chunkMicros.length);
+        long bytes = OBJECT_BYTES + (long) Long.BYTES * (entries.length + 4L * chunks.size());
         for (Reporter reporter : reporters) {
             bytes += OBJECT_BYTES + 3L * (reporter.host.length() + reporter.boot.length());
         }

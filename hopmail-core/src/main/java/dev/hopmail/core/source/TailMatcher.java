@@ -1,5 +1,6 @@
 package dev.hopmail.core.source;
 
+import dev.hopmail.core.source.EventTail.ChunkEnd;
 import dev.hopmail.core.source.EventTail.Reporter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,10 @@ public final class TailMatcher {
     /** Two hosts take one event at about the same time, by clocks that differ. */
     private static final long SKEW_MICROS = 5_000_000;
 
+    /** Long after the others have fallen silent, an old time shows only that the device's clock was set back. */
+    private static final long RIVALRY_MICROS = 3_600_000_000L;
+
+    private static final long GAP_MICROS = 60_000_000;
     private static final long NOWHERE = -1;
 
     private final String host;
@@ -42,14 +47,17 @@ public final class TailMatcher {
     private long[] entries;
     private int size;
     private long start;
-    private long[] chunkMicros;
-    private long droppedMicros;
+    private final List<ChunkEnd> chunks;
+    private long oldestMicros;
     private long newestMicros;
+    private long skipped;
     private long next;
     private long last = NOWHERE;
+    private boolean mirrors;
     private boolean strayed;
-    private boolean told;
+    private long micros;
     private long takenMicros;
+    private long toldMicros;
 
     public TailMatcher(EventTail tail, String host, String boot) {
         this.host = host;
@@ -57,8 +65,8 @@ public final class TailMatcher {
         size = tail.entries().length;
         entries = tail.entries().clone();
         start = tail.start();
-        chunkMicros = tail.chunkMicros();
-        droppedMicros = tail.droppedMicros();
+        chunks = new ArrayList<>(tail.chunks());
+        oldestMicros = tail.oldestMicros();
         newestMicros = tail.newestMicros();
         others = new ArrayList<>(tail.reporters());
         Reporter before = others.stream()
@@ -77,40 +85,79 @@ public final class TailMatcher {
             nextTag = tail.nextTag();
             next = before.next();
             strayed = before.strayed();
-            told = before.told();
+            skipped = before.skipped();
+            mirrors = before.mirrors();
+            micros = before.micros();
+            toldMicros = before.toldMicros();
         } else {
             tag = tail.nextTag();
             nextTag = (tag + 1) & TAG_MASK;
         }
     }
 
-    /** For an event whose position is new, in order. {@code micros} is its time. */
-    public Verdict judge(Sighting event, long micros, long nowMicros) {
+    /** For an event whose position is new, in order. */
+    public Verdict judge(Sighting event, long eventMicros, long nowMicros) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
+        boolean ticked = Math.min(eventMicros, nowMicros) > micros;
+        micros = Math.min(eventMicros, nowMicros);
         long place = find(event.digest(), event.unique() ? 0 : next);
         if (place != NOWHERE) {
             boolean inPlace = event.unique() || !strayed;
-            next = Math.max(next, place + 1);
-            last = Math.max(last, place);
-            strayed = false;
+            repeat(place, ticked);
             return inPlace ? Verdict.LEFT_OUT : withhold();
-        } else if (start > 0 && last < start && takenMicros <= droppedMicros + SKEW_MICROS) {
-            // It is so far behind the others that the tail no longer has what they brought at that time.
+        } else if (find(event.digest(), skipped) != NOWHERE || isLate()) {
             return withhold();
         }
-        long time = Math.min(micros, nowMicros);
         add(event.digest());
-        strayed = time <= newestMicros;
-        next = strayed ? next : start + size;
-        newestMicros = Math.max(newestMicros, time);
-        told = false;
+        strayed = micros <= newestMicros;
+        if (!strayed) {
+            next = start + size;
+            skipped = next;
+            newestMicros = micros;
+        }
+        toldMicros = 0;
         return Verdict.NEW;
     }
 
+    private void repeat(long place, boolean ticked) {
+        // Once the device's clock has moved on, no event equals one that was passed over before.
+        skipped = ticked ? next : skipped;
+        next = Math.max(next, place + 1);
+        skipped = othersHaveAny(skipped, place) ? skipped : next;
+        last = Math.max(last, place);
+        mirrors = true;
+        strayed = false;
+    }
+
+    /** Whether the others have brought later events, so that one which the tail lacks is out of order, or has left the tail. */
+    private boolean isLate() {
+        ChunkEnd dropped = chunks.getFirst();
+        boolean behind = start > 0 && last < start;
+        if (behind && takenMicros <= dropped.takenMicros() + SKEW_MICROS) {
+            return true;
+        }
+        boolean rivalled = others.stream().anyMatch(other -> takenMicros <= other.takenMicros() + RIVALRY_MICROS);
+        return rivalled
+                && micros >= oldestMicros
+                && ((behind && micros <= dropped.newestMicros())
+                        || (mirrors && micros <= newestMicros && othersHaveAny(next, start + size)));
+    }
+
     private Verdict withhold() {
-        Verdict verdict = told ? Verdict.LEFT_OUT : Verdict.DOUBTFUL;
-        told = true;
-        return verdict;
+        if (toldMicros != 0 && Math.abs(takenMicros - toldMicros) < GAP_MICROS) {
+            return Verdict.LEFT_OUT;
+        }
+        toldMicros = takenMicros;
+        return Verdict.DOUBTFUL;
+    }
+
+    private boolean othersHaveAny(long from, long to) {
+        for (long place = Math.max(from, start); place < to; place++) {
+            if ((entries[(int) (place - start)] & TAG_MASK) != tag) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Among the entries of other reporters. */
@@ -128,14 +175,13 @@ public final class TailMatcher {
             entries = Arrays.copyOf(entries, size + CHUNK / 16);
         }
         last = start + size;
+        oldestMicros = last == 0 ? micros : oldestMicros;
         entries[size++] = (digest & ~TAG_MASK) | tag;
         if (size % CHUNK == 0) {
-            chunkMicros = Arrays.copyOf(chunkMicros, chunkMicros.length + 1);
-            chunkMicros[chunkMicros.length - 1] = takenMicros;
+            chunks.add(new ChunkEnd(takenMicros, Math.max(newestMicros, micros)));
         }
-        if (chunkMicros.length == MOST_CHUNKS) {
-            droppedMicros = Math.max(droppedMicros, chunkMicros[0]);
-            chunkMicros = Arrays.copyOfRange(chunkMicros, 1, MOST_CHUNKS);
+        if (size == MOST_CHUNKS * CHUNK) {
+            chunks.removeFirst();
             size -= CHUNK;
             start += CHUNK;
             System.arraycopy(entries, CHUNK, entries, 0, size);
@@ -145,12 +191,11 @@ public final class TailMatcher {
     /** The tail from now on. */
     public EventTail tail() {
         List<Reporter> reporters = new ArrayList<>(others);
-        reporters.add(new Reporter(host, boot, tag, next, last, strayed, told, takenMicros));
+        reporters.add(new Reporter(host, boot, tag, skipped, next, last, mirrors, strayed, micros, takenMicros, toldMicros));
         return new EventTail(
                 Arrays.copyOf(entries, size),
                 start,
-                chunkMicros,
-                droppedMicros,
+List.copyOf(chunks), oldestMicros,
                 newestMicros,
                 nextTag,
                 List.copyOf(reporters));

@@ -274,6 +274,9 @@ final class QueueFiles {
         segment.bytes += bytes;
         repeats.synced();
         headCurrent = false;
+        if (repeats.takeWithheld()) {
+            saveHead();
+        }
     }
 
     void deleteOldest() {

@@ -39,8 +39,13 @@ final class Repeats {
     private final Run untimedRun = new Run();
     private @Nullable DeviceConnection line;
     private long newerThanMicros;
+    /** The device has had the acknowledgments of all before that place of {@link #timed}. */
+    private long forgottenBefore;
+
+    private long timedHeardThrough;
     /** Whether the connection has brought an event that is neither in the tail nor newer, as one that a full disk has lost. */
     private boolean strayed;
+    private boolean withheld;
     /** The end of {@link #untimed} at the last sign of life. */
     private long heardThrough;
 
@@ -57,6 +62,7 @@ final class Repeats {
         untimedRun.end = untimed.end();
         newerThanMicros = lastMicros;
         strayed = false;
+        timedHeardThrough = 0;
         heardThrough = 0;
     }
 
@@ -74,16 +80,21 @@ final class Repeats {
         long place = timed.find(digest, timedRun.next, timedRun.end);
         if (place == Tail.NOWHERE) {
             strayed = true;
+            // An event that was withheld or lost is not in the tail, and its repeat may have taken a later one's place.
+            if (timed.find(digest, 0, timedRun.end) != Tail.NOWHERE) {
+                return Verdict.DOUBTFUL;
+            }
             if (event.micros() > newerThanMicros) {
                 timedRun.end = 0;
                 untimedRun.end = 0;
             }
             return Verdict.NEW;
         }
+        boolean last = place + 1 == timedRun.end;
+        // A contact may have bounced again within the last tick of the device's clock.
+        boolean mayBounce = timedRun.next == 0 && !last && event.micros() == newerThanMicros;
         timedRun.next = place + 1;
-        boolean last = timedRun.next == timedRun.end;
-        // If it equals the last too, the repeat may have ended with it, and what follows be new.
-        if (strayed || (!last && timed.find(digest, timedRun.end - 1, timedRun.end) != Tail.NOWHERE)) {
+        if (strayed || mayBounce || place < forgottenBefore) {
             return Verdict.DOUBTFUL;
         }
         return last ? Verdict.REPEAT : Verdict.UNFINISHED;
@@ -96,7 +107,17 @@ final class Repeats {
             return Verdict.NEW;
         }
         untimedRun.next = place + 1;
+        // If it was new, the next connection may repeat it.
+        untimed.add(event.digest());
+        withheld = true;
         return Verdict.DOUBTFUL;
+    }
+
+    /** Whether the tail has gained a digest that no record has, since the last call. */
+    boolean takeWithheld() {
+        boolean any = withheld;
+        withheld = false;
+        return any;
     }
 
     boolean lacks(SpooledEvent record) {
@@ -131,6 +152,8 @@ final class Repeats {
 
     /** The device will repeat nothing from before the last call. Gives whether that has ended the last doubt. */
     boolean heard() {
+        forgottenBefore = Math.max(forgottenBefore, timedHeardThrough);
+        timedHeardThrough = timed.end();
         boolean dropped = untimed.dropBefore(heardThrough);
         boolean quiet = heardThrough == untimed.end();
         heardThrough = untimed.end();

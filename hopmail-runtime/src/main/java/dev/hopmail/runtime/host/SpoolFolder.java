@@ -99,13 +99,21 @@ final class SpoolFolder implements SpoolDisk {
         for (Path file : filesOf(in)) {
             String name = file.getFileName().toString();
             if ((copy && name.endsWith(WHOLE)) || name.endsWith(".new")) {
-                // On a read-only disk it stays, and must not hide the events.
-                var _ = file.toFile().delete();
+                tryDelete(file);
             } else {
                 sizes.put(name, Files.size(file));
             }
         }
         return sizes;
+    }
+
+    /** On a read-only disk it stays, and must not hide the events. */
+    private static void tryDelete(Path file) {
+        try {
+            Files.delete(file);
+        } catch (IOException e) {
+            LOG.debug("Cannot delete {}", file, e);
+        }
     }
 
     private static List<Path> filesOf(Path in) throws IOException {

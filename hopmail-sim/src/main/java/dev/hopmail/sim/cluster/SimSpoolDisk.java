@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,9 @@ public final class SimSpoolDisk {
     private long syncNanos = World.MILLI;
     private boolean full;
     private boolean readOnly;
+    private boolean syncsFail;
+    private boolean readsFail;
+    private final Set<String> unreadable = new HashSet<>();
 
     SimSpoolDisk(World world) {
         this.world = world;
@@ -43,7 +48,7 @@ public final class SimSpoolDisk {
         syncNanos = nanos;
     }
 
-    /** While so, an append leaves any part of its bytes and fails. Files can still be deleted. */
+    /** While so, an append fails and is cut back. Files can still be deleted. */
     public void full(boolean now) {
         full = now;
     }
@@ -51,6 +56,21 @@ public final class SimSpoolDisk {
     /** While so, nothing can be written or deleted. */
     public void readOnly(boolean now) {
         readOnly = now;
+    }
+
+    /** While so, an append fails and leaves any part of its bytes, and nothing else can be written. */
+    public void syncsFail(boolean now) {
+        syncsFail = now;
+    }
+
+    /** While so, nothing can be read or listed. */
+    public void readsFail(boolean now) {
+        readsFail = now;
+    }
+
+    /** That file can never be read again. */
+    public void spoil(String file) {
+        unreadable.add(file);
     }
 
     /** As an operator might, at any time. */
@@ -179,8 +199,14 @@ public final class SimSpoolDisk {
 
         private void requireRoom() throws IOException {
             requireWritable();
-            if (full) {
-                throw new IOException("No space left on device");
+            if (full || syncsFail) {
+                throw new IOException(full ? "No space left on device" : "Input/output error");
+            }
+        }
+
+        private void requireReadable(String file) throws IOException {
+            if (readsFail || unreadable.contains(file)) {
+                throw new IOException("Input/output error");
             }
         }
 
@@ -192,6 +218,7 @@ public final class SimSpoolDisk {
         @Override
         public CompletableFuture<Map<String, Long>> list() {
             Callable<Map<String, Long>> list = () -> {
+                requireReadable("");
                 Map<String, Long> sizes = new TreeMap<>();
                 files.forEach((file, bytes) -> sizes.put(file, (long) bytes.length));
                 return sizes;
@@ -205,6 +232,7 @@ public final class SimSpoolDisk {
         public CompletableFuture<byte[]> read(String file, long offset) {
             return inTurn(
                     () -> {
+                        requireReadable(file);
                         byte[] bytes = files.getOrDefault(file, EMPTY);
                         return Arrays.copyOfRange(bytes, (int) Math.min(offset, bytes.length), bytes.length);
                     },
@@ -216,7 +244,7 @@ public final class SimSpoolDisk {
             return inTurn(
                     () -> {
                         requireWritable();
-                        if (full) {
+                        if (syncsFail) {
                             addSome(file, bytes);
                         }
                         requireRoom();

@@ -1,0 +1,67 @@
+package dev.hopmail.sim.station;
+
+import dev.hopmail.api.EventGap;
+import dev.hopmail.sim.check.Violation;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Each event takes effect once and in order, or a gap stands in its very place. Equal events may be read in any way that fits. */
+final class EventsOnce {
+    private EventsOnce() {}
+
+    static void checkNoneTwice(List<Station.Event> made, Collection<Object> heard) {
+        Map<Object, Integer> left = new HashMap<>();
+        made.forEach(event -> left.merge(event, 1, Integer::sum));
+        for (Object message : heard) {
+            if (message instanceof Station.Event && left.merge(message, -1, Integer::sum) < 0) {
+                throw new Violation("EventsOnce", message + " took effect more often than it was made");
+            }
+        }
+    }
+
+    /**
+     * {@code mayBeLost} says which events a gap can excuse.
+     *
+     * @param mayBeLate whether an event that a failing disk has refused may still come, if another gap follows it
+     */
+    static void checkPlaces(List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost, boolean mayBeLate) {
+        int lastGap = heard.stream().map(EventGap.class::isInstance).toList().lastIndexOf(true);
+        // The numbers of events that the messages so far can account for.
+        BitSet passed = new BitSet();
+        passed.set(0);
+        int count = 0;
+        for (Object message : heard) {
+            BitSet next = new BitSet();
+            for (int at = passed.nextSetBit(0); at >= 0; at = passed.nextSetBit(at + 1)) {
+                if (message instanceof EventGap) {
+                    next.set(at);
+                    if (at < made.size() && mayBeLost.test(made.get(at))) {
+                        passed.set(at + 1);
+                    }
+                } else if (at < made.size() && made.get(at).equals(message)) {
+                    next.set(at + 1);
+                }
+            }
+            if (mayBeLate && count < lastGap && made.subList(0, passed.length() - 1).contains(message)) {
+                next.or(passed);
+            }
+            if (next.isEmpty()) {
+                int due = passed.nextSetBit(0);
+                throw new Violation(
+                        "EventsOnce",
+                        "message " + count + " is " + message + ", first made as event " + made.indexOf(message)
+                                + ", where event " + due + " was due. Before it came "
+                                + List.copyOf(heard).subList(Math.max(0, count - 4), count));
+            }
+            passed = next;
+            count++;
+        }
+        if (!passed.get(made.size())) {
+            throw new Violation("EventsOnce", "only " + (passed.length() - 1) + " of " + made.size() + " events came");
+        }
+    }
+}
