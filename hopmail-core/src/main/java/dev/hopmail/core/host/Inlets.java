@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -78,8 +77,7 @@ final class Inlets {
     private boolean ended;
     private volatile boolean stopping;
 
-    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk) {
-        LongSupplier clock = env::micros;
+    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk, LongSupplier clock) {
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
@@ -97,8 +95,8 @@ final class Inlets {
             }
 
             @Override
-            public OptionalLong backlogBytes() {
-                return uplink == null ? OptionalLong.empty() : OptionalLong.of(uplink.backlogBytes());
+            public boolean hasUplink() {
+                return uplink != null;
             }
         };
         this.spool = new EventSpool(env, disk, host + "/spool/", forSpool, this::handOver, this::warn);

@@ -76,6 +76,7 @@ public final class TailMatcher {
         if (before != null) {
             others.remove(before);
             last = before.last();
+            micros = before.micros();
         } else if (others.size() == MOST_REPORTERS) {
             others.removeFirst();
         }
@@ -87,7 +88,6 @@ public final class TailMatcher {
             strayed = before.strayed();
             skipped = before.skipped();
             mirrors = before.mirrors();
-            micros = before.micros();
             toldMicros = before.toldMicros();
         } else {
             tag = tail.nextTag();
@@ -98,14 +98,14 @@ public final class TailMatcher {
     /** For an event whose position is new, in order. */
     public Verdict judge(Sighting event, long eventMicros, long nowMicros) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
-        boolean ticked = Math.min(eventMicros, nowMicros) > micros;
+        long earlierMicros = micros;
         micros = Math.min(eventMicros, nowMicros);
         long place = find(event.digest(), event.unique() ? 0 : next);
         if (place != NOWHERE) {
             boolean inPlace = event.unique() || !strayed;
-            repeat(place, ticked);
+            repeat(place, micros > earlierMicros);
             return inPlace ? Verdict.LEFT_OUT : withhold();
-        } else if (find(event.digest(), skipped) != NOWHERE || isLate()) {
+        } else if (find(event.digest(), skipped) != NOWHERE || isLate(last != NOWHERE && micros >= earlierMicros)) {
             return withhold();
         }
         add(event.digest());
@@ -129,18 +129,21 @@ public final class TailMatcher {
         strayed = false;
     }
 
-    /** Whether the others have brought later events, so that one which the tail lacks is out of order, or has left the tail. */
-    private boolean isLate() {
+    /**
+     * Whether the others have brought later events, so that one which the tail lacks is out of order, or has left the tail.
+     *
+     * @param goesOn whether its time follows on from this host's earlier events
+     */
+    private boolean isLate(boolean goesOn) {
         ChunkEnd dropped = chunks.getFirst();
         boolean behind = start > 0 && last < start;
         if (behind && takenMicros <= dropped.takenMicros() + SKEW_MICROS) {
             return true;
         }
         boolean rivalled = others.stream().anyMatch(other -> takenMicros <= other.takenMicros() + RIVALRY_MICROS);
-        return rivalled
-                && micros >= oldestMicros
-                && ((behind && micros <= dropped.newestMicros())
-                        || (mirrors && micros <= newestMicros && othersHaveAny(next, start + size)));
+        boolean inOldTime = behind && micros >= oldestMicros && micros <= dropped.newestMicros();
+        boolean overtaken = mirrors && micros <= newestMicros && othersHaveAny(next, start + size);
+        return (inOldTime && (goesOn || rivalled)) || (overtaken && rivalled);
     }
 
     private Verdict withhold() {
@@ -191,11 +194,13 @@ public final class TailMatcher {
     /** The tail from now on. */
     public EventTail tail() {
         List<Reporter> reporters = new ArrayList<>(others);
-        reporters.add(new Reporter(host, boot, tag, skipped, next, last, mirrors, strayed, micros, takenMicros, toldMicros));
+        reporters.add(
+                new Reporter(host, boot, tag, skipped, next, last, mirrors, strayed, micros, takenMicros, toldMicros));
         return new EventTail(
                 Arrays.copyOf(entries, size),
                 start,
-List.copyOf(chunks), oldestMicros,
+                List.copyOf(chunks),
+                oldestMicros,
                 newestMicros,
                 nextTag,
                 List.copyOf(reporters));

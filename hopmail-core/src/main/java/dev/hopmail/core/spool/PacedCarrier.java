@@ -20,15 +20,20 @@ final class PacedCarrier implements SourceWriters.Carrier {
     /** For a line of 16 kbit/s. */
     private static final long MOST_NANOS_A_BYTE = 500_000;
 
+    private static final long LONG_CALL_NANOS = 500_000_000;
+
     private record Call(int bytes, CompletableFuture<Void> admitted) {}
 
     private final Env env;
-    private final SpoolHost uplink;
+    private final SourceWriters.Carrier uplink;
     private final Queue<Call> waiting = new ArrayDeque<>();
     private int bytesUnderWay;
+    /** What the last large call took. */
+    private long nanosAByte = MOST_NANOS_A_BYTE;
+
     private boolean admitting;
 
-    PacedCarrier(Env env, SpoolHost uplink) {
+    PacedCarrier(Env env, SourceWriters.Carrier uplink) {
         this.env = env;
         this.uplink = uplink;
     }
@@ -42,25 +47,25 @@ final class PacedCarrier implements SourceWriters.Carrier {
                 bytesUnderWay -= call.bytes();
                 admit();
             });
-            endOnceSent(over, env.nanos() + MOST_NANOS_A_BYTE * call.bytes());
-            return uplink.carry(agent, ingest).whenComplete((_, _) -> over.complete(null));
+            boolean large = call.bytes() > 2 * WINDOW_BYTES;
+            long began = env.nanos();
+            env.schedule(MOST_HOLD_NANOS + (large ? 2 * nanosAByte * call.bytes() : 0), () -> over.complete(null));
+            return uplink.carry(agent, ingest).whenComplete((answered, _) -> {
+                long took = env.nanos() - began;
+                if (large && answered != null) {
+                    nanosAByte = Math.min(took / call.bytes(), MOST_NANOS_A_BYTE);
+                }
+                // Each of a command's round trips would wait behind one such call, so the line then rests as long.
+                if (large && took > LONG_CALL_NANOS) {
+                    env.schedule(took, () -> over.complete(null));
+                } else {
+                    over.complete(null);
+                }
+            });
         });
         waiting.add(call);
         admit();
         return answer;
-    }
-
-    /** A large call counts for as long as the line is busy with it. */
-    private void endOnceSent(CompletableFuture<Void> over, long latestNanos) {
-        env.schedule(MOST_HOLD_NANOS, () -> {
-            if (!over.isDone()
-                    && env.nanos() - latestNanos < 0
-                    && uplink.backlogBytes().orElse(0) > 0) {
-                endOnceSent(over, latestNanos);
-            } else {
-                over.complete(null);
-            }
-        });
     }
 
     private void admit() {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.spool;
 
+import dev.hopmail.core.node.Feature;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -126,6 +127,9 @@ final class QueueFiles {
 
     /** Gives whether its events were last forwarded in another era. */
     boolean enterEra(long number) {
+        if (headExists && context.usage().savedLevel < context.level()) {
+            saveHead();
+        }
         String before = era;
         era = Long.toString(number);
         return !before.isEmpty() && !before.equals(era);
@@ -272,9 +276,11 @@ final class QueueFiles {
     /** So many more bytes of that segment are synced. */
     void synced(Segment segment, int bytes) {
         segment.bytes += bytes;
+        // Records of level 8 do not say which events have no time.
+        boolean unrecorded = repeats.untimed.hasUnsynced() && !Feature.EVENT_TAILS.existsAt(context.level());
         repeats.synced();
         headCurrent = false;
-        if (repeats.takeWithheld()) {
+        if (repeats.takeWithheld() || unrecorded) {
             saveHead();
         }
     }
@@ -372,6 +378,7 @@ final class QueueFiles {
                 repeats.untimed.toSave());
         headCurrent = true;
         headSegment = more.segment();
+        context.usage().savedLevel = more.level();
         var _ = disk.replace(headFile(), new Head(name, repeats.timed.toSave(), more).encode(headFile()))
                 .whenCompleteAsync(
                         (_, failure) -> {

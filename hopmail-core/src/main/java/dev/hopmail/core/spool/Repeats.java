@@ -45,6 +45,7 @@ final class Repeats {
     private long timedHeardThrough;
     /** Whether the connection has brought an event that is neither in the tail nor newer, as one that a full disk has lost. */
     private boolean strayed;
+
     private boolean withheld;
     /** The end of {@link #untimed} at the last sign of life. */
     private long heardThrough;

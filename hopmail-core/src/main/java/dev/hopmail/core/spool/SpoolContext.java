@@ -36,7 +36,7 @@ record SpoolContext(
         long bytes;
         /** Events that were lost, and whose agents have no word of it in the spool yet. */
         long lost;
-        /** The highest level that its files name. */
+        /** The level that its files name. */
         int savedLevel;
     }
 

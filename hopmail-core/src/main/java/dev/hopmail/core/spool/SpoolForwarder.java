@@ -296,33 +296,31 @@ final class SpoolForwarder {
                                 "spooled " + failure.problem(),
                                 "Spooled events for " + record.agent() + " wait: " + failure.detail());
                     }
-                    boolean yields = context.room().isWanted()
-                            && context.host().backlogBytes().isPresent();
+                    boolean yields = context.room().isWanted() && context.host().hasUplink();
                     if (!needless && (yields || !createAs.equals(createAsOf(event)))) {
                         context.withdraw().accept(event.name());
                     }
                     return !needless;
                 });
         if (event.kind() == SpooledEvent.Kind.DOUBT) {
-            return source.deliveredOnlyAfterJump();
+            source = source.deliveredOnlyAfterJump();
         }
         return createAs.isEmpty() ? source : source.creating(createAs);
     }
 
     /** A gap creates its agent, as the events that it stands for would have. */
     private String createAsOf(SpooledEvent event) {
-        return event.kind() == SpooledEvent.Kind.GAP ? files.createAs() : event.createAs();
+        return event.isNotice() && event.kind() != SpooledEvent.Kind.REBOOT ? files.createAs() : event.createAs();
     }
 
     /**
-     * A mere doubt means nothing to an agent that does not exist, and the next event may be what creates it. A device may have
-     * gone to another host long before a reboot.
+     * A reboot means nothing to an agent that does not exist, and the next event may be what creates it. A device may have
+     * gone to another host long before.
      */
     private boolean isNeedless(SpooledEvent event, Receipt failure) {
-        return (event.isNotice() && event.kind() != SpooledEvent.Kind.GAP && failure.problem() == Problem.UNKNOWN_AGENT)
-                || (event.kind() == SpooledEvent.Kind.REBOOT
-                        && failure.problem() == Problem.DENIED
-                        && event.equals(unsettled.peek()));
+        return event.kind() == SpooledEvent.Kind.REBOOT
+                && (failure.problem() == Problem.UNKNOWN_AGENT
+                        || (failure.problem() == Problem.DENIED && event.equals(unsettled.peek())));
     }
 
     /** Gives whether the spool may forget that record. */

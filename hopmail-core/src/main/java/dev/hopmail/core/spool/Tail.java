@@ -38,6 +38,10 @@ final class Tail {
         syncedEnd = end();
     }
 
+    boolean hasUnsynced() {
+        return syncedEnd < end();
+    }
+
     void dropUnsynced() {
         size = (int) (syncedEnd - start);
     }

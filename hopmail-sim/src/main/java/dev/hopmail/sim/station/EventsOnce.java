@@ -28,7 +28,8 @@ final class EventsOnce {
      *
      * @param mayBeLate whether an event that a failing disk has refused may still come, if another gap follows it
      */
-    static void checkPlaces(List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost, boolean mayBeLate) {
+    static void checkPlaces(
+            List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost, boolean mayBeLate) {
         int lastGap = heard.stream().map(EventGap.class::isInstance).toList().lastIndexOf(true);
         // The numbers of events that the messages so far can account for.
         BitSet passed = new BitSet();
@@ -46,7 +47,9 @@ final class EventsOnce {
                     next.set(at + 1);
                 }
             }
-            if (mayBeLate && count < lastGap && made.subList(0, passed.length() - 1).contains(message)) {
+            if (mayBeLate
+                    && count < lastGap
+                    && made.subList(0, passed.length() - 1).contains(message)) {
                 next.or(passed);
             }
             if (next.isEmpty()) {

@@ -40,7 +40,9 @@ final class Master implements Connector {
 
     private void step(Inlet inlet) {
         process.background(STEP_NANOS, () -> step(inlet));
-        station.buffers.stream().filter(buffer -> buffer.host.equals(inlet.host())).forEach(buffer -> serve(inlet, buffer));
+        station.buffers.stream()
+                .filter(buffer -> buffer.host.equals(inlet.host()))
+                .forEach(buffer -> serve(inlet, buffer));
     }
 
     private void serve(Inlet inlet, Station.Buffer buffer) {

@@ -59,8 +59,8 @@ final class Station {
     }
 
     boolean hasCoarseClock() {
- return tickMillis >= 100;
-}
+        return tickMillis >= 100;
+    }
 
     void change() {
         int point = dice.between(0, POINTS - 1);

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.station;
 
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -80,7 +81,6 @@ public final class StationSimulation {
         new DepotsAgree(cluster).start();
         RollingUpgrade upgrade = story == Story.ONE_HOST ? new RollingUpgrade(cluster, seed) : null;
         cluster.start();
-        world.runFor(3 * World.SECOND);
         commission(cluster);
         if (upgrade != null) {
             upgrade.start(plan.stormNanos());
@@ -136,8 +136,25 @@ public final class StationSimulation {
     }
 
     private void order(SimCluster cluster, RosterRequest request) {
+        long giveUpAt = world.now() + PATIENCE_NANOS;
+        while (true) {
+            try {
+                orderOnce(cluster, request);
+                return;
+            } catch (HopmailException refusal) {
+                // A move waits until the old host has said that its spool is empty.
+                if (world.now() > giveUpAt) {
+                    throw refusal;
+                }
+                world.runFor(World.SECOND);
+            }
+        }
+    }
+
+    private void orderOnce(SimCluster cluster, RosterRequest request) {
         world.await(
-                cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(120)).call(ClusterMap.ROSTER, request),
+                cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(120))
+                        .call(ClusterMap.ROSTER, request),
                 PATIENCE_NANOS);
     }
 
@@ -156,10 +173,11 @@ public final class StationSimulation {
             }
             case 3 -> buffer.hangUp();
             case 4 -> restart(cluster, host.machine(), () -> {});
-            case 5 -> restart(cluster, host.machine(), () -> {
-                world.reach("a spool was emptied");
-                host.spool().wipe();
-            });
+            case 5 ->
+                restart(cluster, host.machine(), () -> {
+                    world.reach("a spool was emptied");
+                    host.spool().wipe();
+                });
             default -> failDisk(host.spool());
         }
     }
@@ -182,7 +200,9 @@ public final class StationSimulation {
         world.trace(() -> "spool fault " + which);
         world.reach("a spool's disk failed");
         faults.get(which).accept(true);
-        world.after(dice.anyScale(10 * World.MILLI, 4 * World.SECOND), () -> faults.get(which).accept(false));
+        world.after(
+                dice.anyScale(10 * World.MILLI, 4 * World.SECOND),
+                () -> faults.get(which).accept(false));
     }
 
     /** Once the old host has forwarded its last events, whose acknowledgments are lost. */
@@ -213,8 +233,7 @@ public final class StationSimulation {
 
     private void awaitMark() {
         Station.Event mark = station.mark();
-        if (!world.runUntil(
-                () -> heard.reversed().values().stream().limit(8).anyMatch(mark::equals), PATIENCE_NANOS)) {
+        if (!world.runUntil(() -> heard.reversed().values().stream().limit(8).anyMatch(mark::equals), PATIENCE_NANOS)) {
             throw new Violation("Progress", mark + " has not come, but only " + heard.lastEntry());
         }
     }

@@ -2,6 +2,8 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Spool;
@@ -13,11 +15,16 @@ import dev.hopmail.sim.cluster.SimSpoolDisk;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -387,6 +394,152 @@ final class SpoolTest {
                 .isThrownBy(() -> spool().append("a", Instant.ofEpochSecond(-1), "e"))
                 .withMessageContaining("1970");
         assertThatIllegalArgumentException().isThrownBy(() -> spool().append("", null, "e"));
+    }
+
+    /** Hands in those events on a new connection. Each is a name and the second of its time, as in {@code on@5}, or has no time. */
+    private Spool.Connection connectAndSend(String... lines) {
+        Spool.Connection connection = spool().connection(0);
+        Stream.of(lines)
+                .map(line -> connection.append(
+                        "a",
+                        line.contains("@") ? Instant.ofEpochSecond(Long.parseLong(line.split("@", -1)[1])) : null,
+                        line))
+                .toList()
+                .forEach(rig::await);
+        return connection;
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "x@1 on@2 off@2 on@2 | x@1 on@2 off@2 on@2 y@3 | x@1 on@2 off@2 on@2 y@3",
+                "good@1 bad@1 x@2    | y@3 good@1              | good@1 bad@1 x@2 y@3 good@1",
+                "good@1 bad@1 x@2    | good@1                  | good@1 bad@1 x@2 gap",
+                "good@1 bad@1 x@2    | good@1 y@3              | good@1 bad@1 x@2 gap y@3",
+                "on@2 off@2          | on@2 off@2 y@3          | on@2 off@2 gap y@3",
+                "x@1 y@3             | x@1 lost@2 y@3          | x@1 y@3 gap lost@2 gap",
+                "x@1 on              | x@1 on off on           | x@1 on gap off on"
+            })
+    void aRepeatIsKnownByItsPlaceAndADoubtIsAGap(String first, String second, String due) {
+        connectAndSend(first.split(" ", -1));
+        restart(false, () -> {});
+        connectAndSend(second.split(" ", -1));
+
+        assertThat(String.join(" ", delivered()).replace("gap 0", "gap")).isEqualTo(due);
+    }
+
+    @Test
+    void anEventWithoutATimeIsNewOnceItsDeviceHasHeardOfTheLast() {
+        Spool.Connection connection = connectAndSend("on");
+        connection.stillUp();
+        connection.stillUp();
+        rig.runSeconds(1);
+        restart(false, () -> {});
+        connectAndSend("on");
+
+        assertThat(delivered()).containsExactly("on", "on");
+    }
+
+    @Test
+    void aLargeWindowOfRepeatsIsLeftOutIfItsConnectorDeclaresIt() {
+        for (int life = 0; life < 2; life++) {
+            Spool.Connection connection = spool().connection(3_000);
+            IntStream.range(0, 3_000)
+                    .mapToObj(n -> connection.append("a", Instant.ofEpochSecond(n + 1L), event(n)))
+                    .toList()
+                    .forEach(rig::await);
+            restart(false, () -> {});
+        }
+
+        assertThat(delivered()).isEqualTo(events(0, 3_000));
+    }
+
+    @Test
+    void restartsOfItsProcessUseUpNoBoots() {
+        Set<String> boots = new HashSet<>();
+        for (int life = 0; life < 6; life++) {
+            reportAndSync(1);
+            if (life % 2 == 0) {
+                delivered();
+            }
+            rig.awaitDiary("a", events);
+            boots.add(rig.await(rig.client.sources("a")).getFirst().epoch());
+            restart(false, () -> {});
+        }
+
+        assertThat(boots).hasSize(1);
+        assertThat(everything()).isEqualTo(events(0, 6));
+    }
+
+    @Test
+    void aGapPassesADiskThatCannotBeReadAndNothingIsLost() {
+        reportAndSync(1);
+        delivered();
+        disk.readsFail(true);
+        reportAndSync(1_000);
+        rig.runSeconds(60);
+        assertThat(rig.diary("a")).containsExactly(event(0), "gap 0");
+        disk.readsFail(false);
+
+        assertThat(delivered().stream().filter(line -> line.startsWith("e"))).isEqualTo(events(0, 1_001));
+    }
+
+    @Test
+    void aSegmentThatCannotBeReadHoldsUpNoOther() {
+        Runnable mend = cut();
+        reportAndSync(1_000);
+        disk.spoil(disk.segments().get(1));
+        mend.run();
+
+        assertThat(delivered()).hasSizeLessThan(1_000).contains(event(999)).endsWith("gap 0");
+    }
+
+    @Test
+    void aFirstEventIsNotCalledLostUntilARebootWouldNotHideThat() {
+        Runnable mend = cut();
+        disk.full(true);
+        Supplier<CompletableFuture<Void>> offer = () -> spool().append("a", null, "e");
+        assertThatThrownBy(() -> rig.await(offer.get())).hasMessageContaining("nor its loss can be kept");
+        mend.run();
+        rig.awaitDiary("a", 1);
+
+        assertThatThrownBy(() -> rig.await(offer.get())).hasMessageContaining("the event is lost");
+        assertThat(rig.diary("a")).containsOnly("gap 0");
+    }
+
+    @Test
+    void pastItsLimitOfQueuesItRefusesAnEventAndClaimsNoLoss() {
+        Runnable mend = cut();
+        IntStream.range(0, 4_096)
+                .mapToObj(n -> spool().append("absent-" + n, null, "e"))
+                .toList()
+                .forEach(rig::await);
+        assertThatIllegalStateException().isThrownBy(() -> rig.await(spool().append("a", null, "e")));
+        mend.run();
+        rig.runSeconds(12);
+
+        assertThat(rig.alerts()).doesNotContain("spool-loses host-1");
+    }
+
+    @Test
+    void agentsThatDoNotExistTakeTurnsWithOneThatDoes() {
+        IntStream.range(0, 150).forEach(n -> rig.await(spool().append("absent-" + n, null, "x".repeat(60_000))));
+        reportAndSync(500);
+
+        assertThat(rig.awaitDiary("a", 500)).isEqualTo(events(0, 500));
+    }
+
+    @Test
+    void anEventThatAForgottenSourceRefusesIsAGap() {
+        reportAndSync(1);
+        rig.await(spool().append("a", null, "now"));
+        delivered();
+        rig.await(rig.client.forgetSources("a", "device:rtu/spool"));
+        reportAndSync(1);
+
+        assertThat(delivered()).containsExactly(event(0), "now", "gap 0");
+        assertThat(disk.deadLetters()).hasSize(1);
     }
 
     static LongStream seeds() {

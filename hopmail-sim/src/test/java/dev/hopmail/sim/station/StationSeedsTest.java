@@ -17,6 +17,7 @@ class StationSeedsTest {
         });
         assertThat(tally.failures()).map(Report::describe).isEmpty();
         assertThat(tally.paths())
-                .containsKeys("a station repeated events", "a spool's disk failed", "a spool was emptied", "a device moved");
+                .containsKeys(
+                        "a station repeated events", "a spool's disk failed", "a spool was emptied", "a device moved");
     }
 }
