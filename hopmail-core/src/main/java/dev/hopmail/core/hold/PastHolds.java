@@ -1,6 +1,7 @@
 package dev.hopmail.core.hold;
 
 import dev.hopmail.client.Hold;
+import dev.hopmail.core.codec.Since;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,7 +15,8 @@ public final class PastHolds {
     /** Twice as many as can be released in one go. */
     public static final int MOST = 2 * Hold.MOST;
 
-    public record Past(long version, Hold hold) {
+    /** {@code lastDepot} is the highest that had ever had a host by then, or 0 if that was not noted. */
+    public record Past(long version, Hold hold, @Since(9) int lastDepot) {
         public String label() {
             return hold.label() + ", which may have been in force while the command waited";
         }

@@ -98,7 +98,7 @@ public final class Dispatcher {
         }
     }
 
-    /** A new depot takes every past hold for one that its first commands have outwaited. */
+    /** Before level 9, a new depot takes every past hold for one that its first commands have outwaited. */
     private boolean depotsAreOld() {
         return stage.eraChanges == 0
                 && cluster.founding()

@@ -288,7 +288,7 @@ class HoldLoopholesTest extends HeldGrid {
         assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
     }
 
-    @KnownIssue
+    @Test
     void aNewDepotRefusesNothingForAHoldThatEndedBeforeIt() {
         release(hold(HoldScope.EVERYTHING));
         Runnable mend = drop(frame -> frame instanceof HoldFrame);
@@ -302,7 +302,26 @@ class HoldLoopholesTest extends HeldGrid {
         grid.runSeconds(3);
 
         assertThat(grid.outcomes).hasSize(1);
-        ExpectedFailure.rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED));
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED);
+    }
+
+    @Test
+    void butItRefusesForOneThatEndedSince() {
+        release(hold(HoldScope.EVERYTHING));
+        Runnable mend = drop(frame -> frame instanceof HoldFrame);
+        change(new RosterRequest.AddHosts(List.of(new ClusterMap.Host("new", "north", "new", 0, false)), true));
+        grid.cluster.startAdded(grid.await(grid.client.confirmedTopology()).host("new"));
+        grid.runSeconds(10);
+        grid.await(grid.client.move(CREW, "new"));
+        order(turn -> turn.effect(close("new")));
+        HoldRequest.Place place = new HoldRequest.Place("permit", TIE, "Ana", "work");
+        grid.await(grid.client.call(ClusterMap.ROSTER, place));
+        grid.await(grid.client.call(ClusterMap.ROSTER, new HoldRequest.Release(place.id())));
+
+        mend.run();
+        grid.runSeconds(3);
+
+        assertStopped(grid.outcomes.iterator().next(), place.id());
     }
 
     @Test

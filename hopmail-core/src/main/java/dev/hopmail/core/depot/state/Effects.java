@@ -103,7 +103,8 @@ public final class Effects {
      *     formats' effects do not, so that their logs replay as they did
      * @param recorded when its turn was proposed, by its present depot's steady clock, less any time from {@link Action.Ran}
      * @param within null if its deadline is an instant
-     * @param book the version of the roster's book of holds that its depot had when it was recorded
+     * @param book the version of the roster's book of holds that its depot had when it was recorded. If that
+     *     depot had had none, it is minus the depot's number, or 0 before format 9
      */
     public record Pending(
             long number,

@@ -36,13 +36,14 @@ public final class RosterHolds {
                 Math.max(changes + 1, version), List.of(), List.of(), PastHolds.Image.NONE);
     }
 
-    void apply(RosterRecord.HoldsChanged change) {
+    /** {@code lastDepot} is as in {@link PastHolds.Past}. */
+    void apply(RosterRecord.HoldsChanged change, int lastDepot) {
         Invariant.atMost("the book of holds never goes back", changes + 1, change.changes());
         changes = change.changes();
         for (String id : change.released()) {
             Hold ended = book.release(id);
             if (ended != null) {
-                past.add(new PastHolds.Past(version(), ended));
+                past.add(new PastHolds.Past(version(), ended, lastDepot));
             }
         }
         past.addAll(change.past());

@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.Bundle;
@@ -171,7 +172,7 @@ public final class RosterState {
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
             case RosterRecord.DepotsMet(List<Integer> depots) -> met.addAll(depots);
-            case RosterRecord.HoldsChanged change -> holds.apply(change);
+            case RosterRecord.HoldsChanged change -> holds.apply(change, lastDepot());
             case RosterRecord.BridgeNoted noted -> bridges.apply(noted);
             case RosterRecord.Balancing balancing -> balance.on = balancing.on();
             case RosterRecord.Filling filling -> balance.apply(filling);
@@ -278,6 +279,12 @@ public final class RosterState {
             }
         }
         return List.copyOf(changed.values());
+    }
+
+    private int lastDepot() {
+        return founded() && Feature.ONE_VERDICT.existsAt(releases.level)
+                ? topology().usedDepots().stream().reduce(0, Math::max)
+                : 0;
     }
 
     public static String revocationOfServer(String name) {

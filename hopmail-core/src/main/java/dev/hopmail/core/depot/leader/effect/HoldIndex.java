@@ -3,10 +3,13 @@ package dev.hopmail.core.depot.leader.effect;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.depot.state.DepotHolds;
+import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.hold.PastHolds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,7 @@ final class HoldIndex {
     /** {@code until} is the version of the book that released it. */
     private record Stop(long until, Hold hold) {
         String label() {
-            return until == IN_FORCE ? hold.label() : new PastHolds.Past(until, hold).label();
+            return until == IN_FORCE ? hold.label() : new PastHolds.Past(until, hold, 0).label();
         }
     }
 
@@ -32,6 +35,9 @@ final class HoldIndex {
     /** The one that ends last, for each scope. Each is also under the scopes that leave its region or its whole place unknown. */
     private final Map<HoldScope, Stop> byScope = new HashMap<>();
 
+    /** By the last depot that was then in use, the version of the latest release. */
+    private final NavigableMap<Integer, Long> releasedAmong = new TreeMap<>();
+
     private @Nullable Stop restore;
     private @Nullable Stamp built;
 
@@ -41,6 +47,16 @@ final class HoldIndex {
 
     Stamp stamp() {
         return new Stamp(holds.version(), holds.book.active().digest(), holds.past.footprint());
+    }
+
+    /** A version of the book that the command is known to be no older than. None is older than the depot that recorded it. */
+    long bookOf(Effects.Pending effect) {
+        if (effect.book() >= 0) {
+            return effect.book();
+        }
+        refresh();
+        Map.Entry<Integer, Long> before = releasedAmong.lowerEntry((int) -effect.book());
+        return before == null ? 0 : before.getValue();
     }
 
     /**
@@ -86,9 +102,15 @@ final class HoldIndex {
         if (!now.equals(built)) {
             built = now;
             byScope.clear();
+            releasedAmong.clear();
             restore = null;
             holds.book.active().all().forEach(hold -> add(new Stop(IN_FORCE, hold)));
-            holds.past.after(0).forEach(past -> add(new Stop(past.version(), past.hold())));
+            for (PastHolds.Past past : holds.past.after(0)) {
+                add(new Stop(past.version(), past.hold()));
+                if (past.lastDepot() != 0) {
+                    releasedAmong.put(past.lastDepot(), past.version());
+                }
+            }
         }
     }
 

@@ -129,7 +129,7 @@ public final class OffLimits {
         } else if (!effect.attempts().withdrawnBy().isEmpty()) {
             return "withdrawn by " + effect.attempts().withdrawnBy();
         }
-        String restore = index.endedRestore(effect.book());
+        String restore = index.endedRestore(index.bookOf(effect));
         return restore == null ? "" : Refuse.stoppedBy(restore).why();
     }
 
@@ -144,11 +144,11 @@ public final class OffLimits {
     private @Nullable Refuse refusal(Resident agent, Effects.Pending effect, String bound) {
         String device = effect.act().device();
         String host = bound.isEmpty() ? agent.host : bound;
-        String hold =
-                index.stopping(device, context.topology().regionOfHost(host), host, bound.isEmpty(), effect.book());
+        long book = index.bookOf(effect);
+        String hold = index.stopping(device, context.topology().regionOfHost(host), host, bound.isEmpty(), book);
         if (hold != null) {
             return Refuse.stoppedBy(hold);
-        } else if (holds.past.forgotAnyAfter(effect.book())) {
+        } else if (holds.past.forgotAnyAfter(book)) {
             return Refuse.because(
                     "over " + PastHolds.MOST + " holds were released while it waited, and one may have covered it");
         }
