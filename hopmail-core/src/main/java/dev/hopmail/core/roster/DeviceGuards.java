@@ -82,8 +82,8 @@ final class DeviceGuards {
     }
 
     private Stream<Integer> heirsUntold(String device, String to) {
-        return Stream.ofNullable(topology.host(to))
-                .flatMap(heir -> DepotPoll.depotsOf(heir).stream())
+        ClusterMap.Host heir = topology.host(to);
+        return (heir == null ? Stream.<Integer>empty() : DepotPoll.depotsOf(heir).stream())
                 .filter(depot -> !poll.mayInherit(depot, outcomesAt(device, to)));
     }
 
