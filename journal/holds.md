@@ -35,7 +35,7 @@ Every depot has every hold, and a hold on a device's name goes to every host. Se
 
 ## A depot that missed a hold
 
-A depot is cut off, and a hold is placed and released meanwhile. The depot then gets its hosts back, but not the roster, and sends a command that the hold covered. That is left as it is.
+A depot is cut off, and a hold is placed and released meanwhile. The depot then gets its hosts back, but not the roster, and sends a command that the hold covered. 0.7.0 left that as it is, for the reasons below. [0.8.0 refuses instead](one-verdict.md#an-old-command-needs-the-rosters-word).
 
 Take a second run, with the same cut and no hold. The depot gets the same frames in both, so it must do the same in both.
 

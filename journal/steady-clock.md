@@ -69,7 +69,7 @@ The same holds for a majority that slept together and cannot reach the rest, sin
 1. Every machine is suspended for a minute, and the host's wall clock misses that. The command must not act.
 2. Nothing is suspended, and the servers' wall clocks jump ahead by a minute. It should act.
 
-All clocks show the same in both. Hopmail promises the second, since a bad time server is far more common than the first, and `before` is there for those who want the other choice.
+All clocks show the same in both. 0.7.0 promised the second, since a bad time server is far more common. [0.8.0 expires the command in both](bugs/commands/suspension-stretches-a-duration.md).
 A host with a slow clock that has restarted since the suspension sees just what the second run's host does after a restart.
 
 Time on the network, before a hop to a slower host, looks the same as servers that are ahead. That case is not impossible: each turn could bear its host's monotonic clock, for its leader to compare with that host's beats. It is not built, and a link's 12 s of silence bound each leg.
