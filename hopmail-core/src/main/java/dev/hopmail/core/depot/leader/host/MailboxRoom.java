@@ -25,7 +25,7 @@ public final class MailboxRoom {
         return agent.mailbox().halfFull() && free(agent) <= 0;
     }
 
-    /** What is left of its {@link #cap}. */
+    /** What is left of its {@link #CAP}. */
     public static long free(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         long fill = fill(agent.mailbox().waiting(), agent.mailbox().waitingBytes());
