@@ -7,6 +7,7 @@ import dev.hopmail.sim.Seeds;
 import dev.hopmail.sim.Simulation;
 import dev.hopmail.sim.Tally;
 import dev.hopmail.sim.TwoSitesSimulation;
+import dev.hopmail.sim.register.RegisterSimulation;
 import dev.hopmail.sim.source.SourceSimulation;
 import dev.hopmail.sim.station.StationSimulation;
 import java.util.List;
@@ -48,6 +49,11 @@ final class SimCommand implements Callable<Integer> {
 
     @Option(names = "--stations", description = "Instead, have a station repeat events to failing spools.")
     private boolean stations;
+
+    @Option(
+            names = "--devices",
+            description = "Instead, move devices and remove hosts under holds and unknown outcomes.")
+    private boolean devices;
 
     @Option(names = "--two-sites", description = "Instead, lose one of two sites, fail over and rejoin.")
     private boolean twoSites;
@@ -99,6 +105,10 @@ final class SimCommand implements Callable<Integer> {
         if (stations) {
             StationSimulation station = new StationSimulation(seed);
             return (trace ? station.tracing(output.out()::println) : station).run();
+        }
+        if (devices) {
+            RegisterSimulation register = new RegisterSimulation(seed);
+            return (trace ? register.tracing(output.out()::println) : register).run();
         }
         if (twoSites) {
             TwoSitesSimulation sites = new TwoSitesSimulation(seed);
