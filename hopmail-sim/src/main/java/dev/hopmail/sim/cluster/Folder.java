@@ -36,7 +36,7 @@ public final class Folder implements MapStore {
     int level;
     FailoverHistory failovers = FailoverHistory.NONE;
     /** What restores have staged in it, by era. */
-    final Map<Long, Folder> staged = new TreeMap<>();
+    final SortedMap<Long, Folder> staged = new TreeMap<>();
     /** What its server has promised to restores, by era. */
     final Map<Long, Map<String, String>> promises = new TreeMap<>();
     /** The eras whose announcement its server has taken. */
@@ -105,6 +105,7 @@ public final class Folder implements MapStore {
         copy.map = map;
         copy.era = era;
         copy.next = next;
+        staged.tailMap(era.number() + 1).forEach((number, restored) -> copy.staged.put(number, restored.copy(how)));
         copy.enteredOnHearsay = enteredOnHearsay;
         copy.level = level;
         copy.failovers = failovers;

@@ -11,7 +11,9 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.Lock;
@@ -247,6 +249,9 @@ class RandomRestoresTest {
         cluster.restart(absent);
         if (route.contains(HEIR) && await(client.topology()).host(HEIR) == null) {
             addHeir();
+            // A restore that could not ask the roster holds it too.
+            Answer added = await(client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap()));
+            cluster.administrator().admitMembers(((ServerAnswer.CurrentMap) added).map());
         }
         world.runFor(15 * World.SECOND);
         await(client.topology());
