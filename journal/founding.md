@@ -33,7 +33,7 @@ Two lost founders may still have committed a first roll that nobody heard of. If
 A copy of the folder from before `found` could found machines that had all lost `founded/`. Now `init` notes a file's time of birth, as servers do for their data folders, and a copy needs `--afresh`.
 The price is that a folder which is copied to another machine before its first use needs that option too.
 
-That leaves an image of the operator's whole disk from before `found`, and a copy that keeps times on a file system which has no time of birth. Nothing tells those from a first start.
+That leaves an image of the operator's whole disk from before `found`, and a copy that keeps times on a file system which has no time of birth. Only a host of the old cluster tells those from a first start, [if one is in reach](bugs/restore/old-hosts-show-that-a-cluster-is-not-new.md).
 
 At first any folder without a note of a founding could found. That included every folder of 0.6.0, and one whose `found` was killed just before it saw its success.
 Now `init` notes that the cluster is new, and a `found` that was cut short goes on only with the same processes. In every other case the operator must say `--afresh`.

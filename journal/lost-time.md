@@ -10,7 +10,27 @@ A resumed server and a member that lags [could form a majority that lacks a comm
 | **Keep those offsets in the machine's memory** | Chosen. The resumed server judges both its own note and its peer's |
 
 A reading may be delayed, so it lowers a note by at most an eighth of the time since the last, and by at most 1 s. `LostTimeTest` has pauses of 55 s and clocks that differ by a tenth, which reboot nobody.
-The bounds of 10 s and a minute were chosen, not measured. No real hypervisor was tried, and the simulator takes its snapshots between two of a server's processes.
+The bounds of 10 s and a minute were chosen, not measured. [0.8.0 lowered the first](#down-to-a-second). No real hypervisor was tried, and the simulator takes its snapshots between two of a server's processes.
+
+## Down to a second
+
+0.7.0 missed a rollback of under 10 s, plus 86 s for each day that the laggard had been away. The 10 s were there for late frames.
+But a late frame only lowers a note, so a peer's note of a clock is never too high. It needs no allowance for delay, and no round trip. Only a member's own note does, and keeps its 10 s.
+
+| Try | Result |
+|---|---|
+| Judge the peer's note to 1 s | Kept. `LostTimeTest` catches 1.2 s. A hundred pauses of up to 9 s at two members, with the third down, reboot neither |
+| Less than 1 s | Not tried. The simulator's clocks differ by up to a tenth, which is half a second between two greetings |
+| The same, with nothing else | Missed 1.2 s in one group, which then forked and halted. The likely cause is that greetings waited over a second for a handshake. With a fresh greeting ahead of each vote, and once a link is open, it passes |
+| Let a note fall with each low reading, as before | By reading, the resumed server's own greeting took up to 1 s off the note that was to convict it. A reading that is over 1 s low now moves nothing |
+| A note over 1,000 s old makes both members count as rebooted | Not built. Each return after a long outage would unsettle the leader |
+| The same, only for a member that has no leader, in a group of odd size | Kept. Two majorities of four share two members, so two sites that wait long for an operator are spared |
+| Lower the minute of standing still | Not done. A clock that was set forward has the same readings as a stopped process. Each pause of that length, with one member down, would stall the group until that member returned |
+
+**Cost.** With one of three members down, the group waits for it if another's monotonic clock stops for a second, or if the two that run have not spoken for 17 minutes. With all up it costs a commit.
+
+**Left.** A rollback of up to a second, plus drift of up to another second, plus the delay of one greeting. A server that went back by 100 ms and one that was paused for 100 ms have the same memory and clock, so some bound must remain.
+A clock that is set forward by under a minute, and a pair with no note of each other's present clock, are open and not shown to be impossible.
 
 ## Suspensions in the simulator
 

@@ -3,6 +3,8 @@
 Seeds 1 to 11,000 ran on `e1ea56c3`, which has the release's product code. The aim was 20,000, and the rest were not run. Four failed, and none of those lost, doubled or reordered a message or a command.
 None has been fixed. Each was traced by reading, and can be replayed on that commit with `./hopmail sim --seeds N --trace`.
 
+[Three were traced later](three-seeds-settled.md), and all three were the simulator's faults.
+
 | Seed | The failure | What the trace shows | Whose fault |
 |---|---|---|---|
 | 1888 | A restore fails in a healed cluster | A server restarted during each of three tries, and the restore rightly refused. The healing before those tries leaves the faults of spill files on, which probably caused the restarts | Probably the simulator's |

@@ -46,6 +46,5 @@ by the client's other calls to that address. A repeat now waits for the first sy
 ## What is left
 
 - While a cut lasts, nothing can stop the servers behind it.
-- After a restore onto the same servers, all emptied, hosts and clients trust the key of a server that neither the backup nor the folder lists, unless `--switched-off` names it.
-- A server that is emptied again after its promise forgets whom it may listen to. If the dead restore's server reaches it before a restored one does, it can still pass that era on.
+- A server on an old disk of an earlier *restored* era can still pass on a dead restore's era. [An emptied one cannot](bugs/restore/dead-restore-returns-through-emptied-server.md).
 - The simulator has the promises, the revocations between eras and the dialling. It has no certificates, so generations are tested on real links, in `NetworkTest` and the fault scripts.

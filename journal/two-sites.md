@@ -42,7 +42,7 @@ The first version let any leader write that number. A leader that had slept thro
 
 ## Two failovers
 
-Nothing can prevent them, so they must be noticed before the sites exchange mail. Two failovers with one number prove it.
+Since 0.8.0 [the hosts prevent them](hosts-break-the-tie.md), unless an operator overrides that. They must then be noticed before the sites exchange mail. Two failovers with one number prove it.
 
 | Where they are told | Verdict |
 |---|---|
