@@ -13,6 +13,9 @@ final class MqttIntake {
     static final int MOST_UNACKNOWLEDGED = 60_000;
 
     private static final int ROOM_BYTES = 15 << 20;
+    /** Of settled messages, which the client keeps whole until all before them are acknowledged. */
+    private static final int MOST_BEHIND_BYTES = 96 << 20;
+
     private static final Duration LONG_WAIT = Duration.ofSeconds(10);
     /** A broker does not say how many unacknowledged messages it allows. It only falls silent. */
     private static final Duration SILENCE = Duration.ofSeconds(2);
@@ -20,6 +23,7 @@ final class MqttIntake {
     private static final class Arrival {
         boolean settled;
         boolean awaitsStamp;
+        long behindBytes;
     }
 
     final MqttValve valve = new MqttValve(this::hasRoom);
@@ -34,6 +38,7 @@ final class MqttIntake {
     /** The window's size as the client has it. For the connection's thread. */
     private int unacknowledged;
 
+    private final AtomicLong behindBytes = new AtomicLong();
     private long takenAt = System.nanoTime();
     private long windowMovedAt = System.nanoTime();
 
@@ -48,7 +53,11 @@ final class MqttIntake {
     }
 
     private boolean hasRoom() {
-        return unacknowledged < MOST_UNACKNOWLEDGED && waitingBytes.get() < ROOM_BYTES;
+        return unacknowledged < MOST_UNACKNOWLEDGED && hasMemory();
+    }
+
+    private boolean hasMemory() {
+        return waitingBytes.get() < ROOM_BYTES && behindBytes.get() < MOST_BEHIND_BYTES;
     }
 
     /** On the connection's thread. */
@@ -93,6 +102,8 @@ final class MqttIntake {
                 waitingBytes.addAndGet(-weight);
             }
             arrival.settled = true;
+            arrival.behindBytes = publish.getQos() == MqttQos.AT_MOST_ONCE ? 0 : weight;
+            behindBytes.addAndGet(arrival.behindBytes);
             publish.acknowledge();
         });
     }
@@ -103,14 +114,14 @@ final class MqttIntake {
         progress.advance();
         int before = window.size();
         while (!window.isEmpty() && window.element().settled) {
-            window.remove();
+            behindBytes.addAndGet(-window.remove().behindBytes);
         }
         int acknowledged = before - window.size();
         if (acknowledged > 0) {
             windowMovedAt = System.nanoTime();
         }
         valve.reopenAfter(() -> unacknowledged -= acknowledged);
-        boolean full = window.size() >= MOST_UNACKNOWLEDGED || waitingBytes.get() >= ROOM_BYTES;
+        boolean full = window.size() >= MOST_UNACKNOWLEDGED || !hasMemory();
         if (full && System.nanoTime() - takenAt > LONG_WAIT.toNanos()) {
             bridge.warnings.add("full", "No more messages are read until some of those that wait are delivered");
         }
