@@ -12,6 +12,8 @@ import java.util.List;
  * @param chunks the end of the last chunk of entries that was dropped, and of each whole one since
  * @param oldestMicros the time of the first event
  * @param newestMicros the latest time of any event
+ * @param untimedHost the one that brought the last event without a time, or empty
+ * @param untimedMicros when it took that
  * @param reporters the one that reported last comes last
  */
 @Since(9)
@@ -22,8 +24,10 @@ public record EventTail(
         long oldestMicros,
         long newestMicros,
         int nextTag,
+        String untimedHost,
+        long untimedMicros,
         List<Reporter> reporters) {
-    public static final EventTail NONE = new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, List.of());
+    public static final EventTail NONE = new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, "", 0, List.of());
 
     private static final int OBJECT_BYTES = 128;
 
@@ -58,7 +62,7 @@ public record EventTail(
             long toldMicros) {}
 
     long bytes() {
-        long bytes = OBJECT_BYTES + (long) Long.BYTES * (entries.length + 4L * chunks.size());
+        long bytes = OBJECT_BYTES + 3L * untimedHost.length() + (long) Long.BYTES * (entries.length + 4L * chunks.size());
         for (Reporter reporter : reporters) {
             bytes += OBJECT_BYTES + 3L * (reporter.host.length() + reporter.boot.length());
         }

@@ -5,11 +5,25 @@ import dev.hopmail.core.codec.Since;
 /**
  * What a spool knows of an event that another spool may have had too.
  *
- * @param digest of the device's time and the content, or {@link #NO_DIGEST} if its repeats cannot be known
+ * @param digest of the device's time and the content, or 0 if it has no such time
  * @param takenMicros when the spool took it, by its host's clock
- * @param unique whether its connector says that no other event equals it
  */
 @Since(9)
-public record Sighting(long digest, long takenMicros, boolean unique) {
-    public static final long NO_DIGEST = 0;
+public record Sighting(long digest, long takenMicros, Sort sort) {
+    /** The order is part of the wire format. */
+    @Since(9)
+    public enum Sort {
+        /** Its repeats are not looked for. */
+        PLAIN,
+        /** Its connector says that no other event equals it. */
+        UNIQUE,
+        TIMED,
+        UNTIMED,
+        /** It has no time, and came at the start of a connection, where repeats come. */
+        UNTIMED_AT_START
+    }
+
+    boolean unique() {
+        return sort == Sort.UNIQUE;
+    }
 }

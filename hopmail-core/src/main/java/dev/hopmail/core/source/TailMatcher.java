@@ -36,7 +36,9 @@ public final class TailMatcher {
     /** Long after the others have fallen silent, an old time shows only that the device's clock was set back. */
     private static final long RIVALRY_MICROS = 3_600_000_000L;
 
-    private static final long GAP_MICROS = 60_000_000;
+    /** One gap stands for the events that its host took within this time. */
+    private static final long GAP_MICROS = 1_000_000;
+
     private static final long NOWHERE = -1;
 
     private final String host;
@@ -50,6 +52,8 @@ public final class TailMatcher {
     private final List<ChunkEnd> chunks;
     private long oldestMicros;
     private long newestMicros;
+    private String untimedHost;
+    private long untimedMicros;
     private long skipped;
     private long next;
     private long last = NOWHERE;
@@ -68,6 +72,8 @@ public final class TailMatcher {
         chunks = new ArrayList<>(tail.chunks());
         oldestMicros = tail.oldestMicros();
         newestMicros = tail.newestMicros();
+        untimedHost = tail.untimedHost();
+        untimedMicros = tail.untimedMicros();
         others = new ArrayList<>(tail.reporters());
         Reporter before = others.stream()
                 .filter(reporter -> reporter.host().equals(host))
@@ -98,6 +104,9 @@ public final class TailMatcher {
     /** For an event whose position is new, in order. */
     public Verdict judge(Sighting event, long eventMicros, long nowMicros) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
+        if (event.sort() == Sighting.Sort.UNTIMED || event.sort() == Sighting.Sort.UNTIMED_AT_START) {
+            return judgeUntimed(event.sort() == Sighting.Sort.UNTIMED_AT_START);
+        }
         long earlierMicros = micros;
         micros = Math.min(eventMicros, nowMicros);
         long place = find(event.digest(), event.unique() ? 0 : next);
@@ -115,6 +124,18 @@ public final class TailMatcher {
             skipped = next;
             newestMicros = micros;
         }
+        toldMicros = 0;
+        return Verdict.NEW;
+    }
+
+    /** Nothing tells its repeat from a new event, so only one host at a time may bring such events. */
+    private Verdict judgeUntimed(boolean atStart) {
+        boolean fromAnother = !untimedHost.isEmpty() && !untimedHost.equals(host);
+        if (fromAnother && (atStart || takenMicros <= untimedMicros + SKEW_MICROS)) {
+            return withhold();
+        }
+        untimedHost = host;
+        untimedMicros = takenMicros;
         toldMicros = 0;
         return Verdict.NEW;
     }
@@ -203,6 +224,7 @@ public final class TailMatcher {
                 oldestMicros,
                 newestMicros,
                 nextTag,
+untimedHost, untimedMicros,
                 List.copyOf(reporters));
     }
 }

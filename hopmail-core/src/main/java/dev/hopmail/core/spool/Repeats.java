@@ -71,7 +71,7 @@ final class Repeats {
         return switch (event.kind()) {
             case UNIQUE_EVENT -> lacks(event) ? Verdict.NEW : Verdict.REPEAT;
             case TIMED_EVENT -> judgeTimed(event);
-            case UNTIMED_EVENT -> judgeUntimed(event);
+            case UNTIMED_EVENT, EARLY_UNTIMED_EVENT -> judgeUntimed(event);
             case EVENT, GAP, DOUBT, REBOOT -> Verdict.NEW;
         };
     }
@@ -127,7 +127,7 @@ final class Repeats {
 
     /** That record is being written, or was read back. */
     void add(SpooledEvent record) {
-        if (record.kind() == Kind.UNTIMED_EVENT) {
+        if (record.kind().isUntimed()) {
             untimed.add(record.digest());
         } else if (record.kind() == Kind.TIMED_EVENT || record.kind() == Kind.UNIQUE_EVENT) {
             timed.add(record.digest());

@@ -50,7 +50,13 @@ record SpooledEvent(
         /** An event of a connection, with its device's time. From level 9. */
         TIMED_EVENT,
         /** One without. From level 9. */
-        UNTIMED_EVENT
+        UNTIMED_EVENT,
+        /** The same, in a connection's first seconds. From level 9. */
+        EARLY_UNTIMED_EVENT;
+
+        boolean isUntimed() {
+            return this == UNTIMED_EVENT || this == EARLY_UNTIMED_EVENT;
+        }
     }
 
     static SpooledEvent notice(Kind kind, QueueName name, long missed, String cause, long micros) {
@@ -73,7 +79,7 @@ record SpooledEvent(
     /** Of its device's time and its content. */
     long digest() {
         MessageDigest digest = QueueName.sha256();
-        digest.update(((kind == Kind.UNTIMED_EVENT ? 0 : micros) + " " + payload.kind() + "\0")
+        digest.update(((kind.isUntimed() ? 0 : micros) + " " + payload.kind() + "\0")
                 .getBytes(StandardCharsets.UTF_8));
         return ByteBuffer.wrap(digest.digest(payload.bytes())).getLong();
     }
@@ -86,16 +92,21 @@ record SpooledEvent(
 
     @Nullable
     Sighting sighting() {
-        return kind == Kind.TIMED_EVENT || kind == Kind.UNIQUE_EVENT
-                ? new Sighting(digest(), takenMicros, kind == Kind.UNIQUE_EVENT)
-                : isNotice() ? null : new Sighting(Sighting.NO_DIGEST, takenMicros, false);
+        return switch (kind) {
+            case EVENT -> new Sighting(0, takenMicros, Sighting.Sort.PLAIN);
+            case UNIQUE_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.UNIQUE);
+            case TIMED_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.TIMED);
+            case UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED);
+            case EARLY_UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED_AT_START);
+            case GAP, DOUBT, REBOOT -> null;
+        };
     }
 
     byte[] encode(String file, int level) {
         String[] texts = {name.device(), name.agent(), createAs, payload.kind()};
         ByteBuffer body = ByteBuffer.allocate(1 + 4 * Long.BYTES + Blocks.sizeOf(texts) + payload.bytes().length);
         boolean hasTaken = Feature.EVENT_TAILS.existsAt(level);
-        Kind ofLevel8 = kind == Kind.TIMED_EVENT ? Kind.UNIQUE_EVENT : kind == Kind.UNTIMED_EVENT ? Kind.EVENT : kind;
+        Kind ofLevel8 = kind == Kind.TIMED_EVENT ? Kind.UNIQUE_EVENT : kind.isUntimed() ? Kind.EVENT : kind;
         body.put((byte) (hasTaken ? kind.ordinal() | HAS_TAKEN : ofLevel8.ordinal()));
         body.putLong(boot).putLong(position).putLong(micros);
         if (hasTaken) {

@@ -442,6 +442,48 @@ final class SpoolTest {
     }
 
     @Test
+    void aStandbysCopyOfAnEventWithoutATimeIsAGapUntilItsHostIsAlone() {
+        new RosterDesk(rig).ask(new RosterRequest.Allow(CreationGrant.ofSource("host-2", "device:rtu"), true));
+        rig.runSeconds(1);
+        Spool.Connection first = spool().connection(0);
+        Spool.Connection standby = Objects.requireNonNull(rig.inlets.get("host-2")).spool("rtu").connection(0);
+        for (String line : List.of("on", "off")) {
+            rig.await(first.append("a", null, line));
+            rig.runSeconds(1);
+            rig.await(standby.append("a", null, line));
+            rig.runSeconds(20);
+        }
+        rig.await(standby.append("a", null, "on"));
+
+        assertThat(delivered().stream().filter(line -> !line.startsWith("gap"))).containsExactly("on", "off", "on");
+    }
+
+    @KnownIssue
+    void anAgentThatHasHadNoEventHearsOfADiskThatWasReplaced() {
+        Runnable mend = cut();
+        reportAndSync(1);
+        restart(rig.cluster.host(HOST)::loseDisk);
+        reportAndSync(1);
+        mend.run();
+        List<String> diary = everything();
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("gap 0", event(1)));
+    }
+
+    @KnownIssue
+    void aRepeatWithoutATimeIsKnownAfterItsSpoolWasLost() {
+        rig.runSeconds(1);
+        connectAndSend("on");
+        delivered();
+        restart(rig.cluster.host(HOST)::loseDisk);
+        rig.runSeconds(1);
+        connectAndSend("on");
+        List<String> diary = everything();
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsOnlyOnce("on"));
+    }
+
+    @Test
     void aLargeWindowOfRepeatsIsLeftOutIfItsConnectorDeclaresIt() {
         for (int life = 0; life < 2; life++) {
             Spool.Connection connection = spool().connection(3_000);

@@ -102,7 +102,7 @@ final class SpooledLetters {
     @Nullable
     Payload payloadOf(SourceLetter letter, long nowMicros) {
         Sighting sighting = letter.sighting();
-        if (sighting == null || sighting.digest() == Sighting.NO_DIGEST) {
+        if (sighting == null || sighting.sort() == Sighting.Sort.PLAIN) {
             return letter.payload();
         }
         if (matcher == null) {
