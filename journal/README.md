@@ -188,5 +188,6 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |
 | | [Thin and metered lines](thin-lines.md) |
 | | [The spool](spool.md) |
+| | [Knowing a device's repeats](repeats.md) |
 | | [The IEC 104 connector](iec104.md) |
 | | [Hosts renew their own certificates](host-renewals.md) |

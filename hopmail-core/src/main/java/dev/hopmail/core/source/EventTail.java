@@ -27,7 +27,8 @@ public record EventTail(
         String untimedHost,
         long untimedMicros,
         List<Reporter> reporters) {
-    public static final EventTail NONE = new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, "", 0, List.of());
+    public static final EventTail NONE =
+            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, "", 0, List.of());
 
     private static final int OBJECT_BYTES = 128;
 
@@ -62,7 +63,8 @@ public record EventTail(
             long toldMicros) {}
 
     long bytes() {
-        long bytes = OBJECT_BYTES + 3L * untimedHost.length() + (long) Long.BYTES * (entries.length + 4L * chunks.size());
+        long bytes =
+                OBJECT_BYTES + 3L * untimedHost.length() + (long) Long.BYTES * (entries.length + 4L * chunks.size());
         for (Reporter reporter : reporters) {
             bytes += OBJECT_BYTES + 3L * (reporter.host.length() + reporter.boot.length());
         }

@@ -224,7 +224,8 @@ public final class TailMatcher {
                 oldestMicros,
                 newestMicros,
                 nextTag,
-untimedHost, untimedMicros,
+                untimedHost,
+                untimedMicros,
                 List.copyOf(reporters));
     }
 }

@@ -242,12 +242,20 @@ public final class EventSpool {
 
         @Override
         public Connection connection(int mostRepeats) {
-            DeviceConnection line = new DeviceConnection(Math.min(mostRepeats, MOST_REPEATS), context.env().nanos());
+            DeviceConnection line = new DeviceConnection(
+                    Math.min(mostRepeats, MOST_REPEATS), context.env().nanos());
             return new Connection() {
                 @Override
                 public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
                     return hand(
-                            recordOf(time == null ? line.kindOfUntimed(context.env().nanos()) : Kind.TIMED_EVENT, agent, time, event), line);
+                            recordOf(
+                                    time == null
+                                            ? line.kindOfUntimed(context.env().nanos())
+                                            : Kind.TIMED_EVENT,
+                                    agent,
+                                    time,
+                                    event),
+                            line);
                 }
 
                 @Override

@@ -79,8 +79,7 @@ record SpooledEvent(
     /** Of its device's time and its content. */
     long digest() {
         MessageDigest digest = QueueName.sha256();
-        digest.update(((kind.isUntimed() ? 0 : micros) + " " + payload.kind() + "\0")
-                .getBytes(StandardCharsets.UTF_8));
+        digest.update(((kind.isUntimed() ? 0 : micros) + " " + payload.kind() + "\0").getBytes(StandardCharsets.UTF_8));
         return ByteBuffer.wrap(digest.digest(payload.bytes())).getLong();
     }
 

@@ -446,7 +446,8 @@ final class SpoolTest {
         new RosterDesk(rig).ask(new RosterRequest.Allow(CreationGrant.ofSource("host-2", "device:rtu"), true));
         rig.runSeconds(1);
         Spool.Connection first = spool().connection(0);
-        Spool.Connection standby = Objects.requireNonNull(rig.inlets.get("host-2")).spool("rtu").connection(0);
+        Spool.Connection standby =
+                Objects.requireNonNull(rig.inlets.get("host-2")).spool("rtu").connection(0);
         for (String line : List.of("on", "off")) {
             rig.await(first.append("a", null, line));
             rig.runSeconds(1);
