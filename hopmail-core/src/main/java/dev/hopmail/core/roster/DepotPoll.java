@@ -88,6 +88,11 @@ final class DepotPoll {
         }
     }
 
+    /** Whether it has asked any of those, and none has answered. */
+    boolean wentUnanswered(Set<Integer> depots) {
+        return !heardAny(depots) && wanted.stream().flatMap(Set::stream).anyMatch(depots::contains);
+    }
+
     boolean heardAny(Set<Integer> depots) {
         return depots.stream().anyMatch(words::containsKey);
     }

@@ -45,7 +45,8 @@ final class DepotPolls {
                                 .map(ClusterMap.Host::region)
                                 .distinct()
                                 .map(region -> DeviceGuards.depotsOfRegion(topology, region))
-                                .filter(depots -> !depots.isEmpty()),
+                                // One that no home has heard from has had no hold.
+                                .filter(depots -> !depots.isEmpty() && state.met.containsAll(depots)),
                         List.of(),
                         List.of());
             default -> none();

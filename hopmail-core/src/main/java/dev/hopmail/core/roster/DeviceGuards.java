@@ -141,8 +141,7 @@ final class DeviceGuards {
     /** Before a new host joins that depot, which would know nothing of a hold that only its region's depots have. */
     void requireHoldsKnown(String region, int depot) {
         Set<Integer> depots = depotsOfRegion(topology, region);
-        // One that no home has heard from has had no hold.
-        if (!depots.isEmpty() && state.met.containsAll(depots) && !depots.contains(depot) && !poll.heardAny(depots)) {
+        if (!depots.contains(depot) && poll.wentUnanswered(depots)) {
             throw conflict("no depot of region " + region
                     + " answers, and a hold that only they have would miss the new host;" + " see: hopmail status");
         }
