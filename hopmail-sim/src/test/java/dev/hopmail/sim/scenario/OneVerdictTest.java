@@ -12,12 +12,14 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -84,6 +86,33 @@ class OneVerdictTest extends HeldGrid {
         grid.runSeconds(3);
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
+    }
+
+    @Test
+    void oneThatExpiresInLineSaysWhomItWaitedFor() {
+        waitInConnector();
+
+        createAndTell("other", turn -> turn.effect(operate("tie", "close").within(Duration.ofSeconds(2))));
+        grid.runSeconds(3);
+
+        assertThat(grid.outcomes).singleElement().matches(end -> end.detail().contains("while crew had an attempt"));
+    }
+
+    @Test
+    void holdsThatKeepChangingElsewhereRefuseNothing() {
+        grid.failure = AttemptException.notSent("no connection");
+        order(turn -> turn.effect(operate("tie", "open")));
+        Runnable mend = drop(frame -> frame instanceof HoldFrame.Current);
+        grid.failure = null;
+        for (int i = 0; i < 12; i++) {
+            holdBriefly(HoldScope.ofDevice("other-" + i));
+            grid.runSeconds(1);
+        }
+
+        mend.run();
+        grid.runSeconds(3);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
     @Test

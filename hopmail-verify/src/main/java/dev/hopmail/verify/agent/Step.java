@@ -31,6 +31,9 @@ public record Step(
     /** Follows the status of an outcome that gave this cause. */
     public static final String UNTIMED = ": its depot has restarted";
 
+    /** The same for a command that was refused because it had waited, and the roster was silent. */
+    public static final String UNCHECKED = " holds could not be checked";
+
     public enum Cause {
         MAIL,
         TIMER,
@@ -64,7 +67,7 @@ public record Step(
 
     /** How its command or read ended. */
     public String ending() {
-        return detail.replace(UNTIMED, "");
+        return detail.replace(UNTIMED, "").replace(UNCHECKED, "");
     }
 
     /** The id on whatever the act with that index puts out. */

@@ -125,7 +125,8 @@ public final class Witness implements Agent {
 
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
-        String why = outcome.detail().contains(Step.UNTIMED) ? Step.UNTIMED : "";
+        String unchecked = outcome.detail().contains(Step.UNCHECKED) ? Step.UNCHECKED : "";
+        String why = outcome.detail().contains(Step.UNTIMED) ? Step.UNTIMED : unchecked;
         note(turn, Cause.OUTCOME, outcome.id(), outcome.status().name() + why);
     }
 

@@ -37,6 +37,9 @@ record Excuses(boolean refused, boolean unknown) {
             return new Excuses(true, true);
         }
         Step ending = endings.getFirst();
+        if (ending.detail().endsWith(Step.UNCHECKED) && !wasCalm(ledger, command.step(), ending)) {
+            return new Excuses(true, retried);
+        }
         boolean elsewhere = !place.hosts().equals(Set.of(command.step().host()));
         boolean stranded = place.displaced()
                 || (elsewhere && (behindUnknown || !hopHadToServe(ledger, command, place, ending)))
@@ -96,8 +99,12 @@ record Excuses(boolean refused, boolean unknown) {
         return got.subList(0, got.size() - 1).stream().anyMatch(call -> !call.answered())
                 || ending.incarnation() > command.step().incarnation()
                 || ending.millis() - from > PROMPT_MILLIS
-                || ledger.evidence.calm().stream()
-                        .noneMatch(calm -> calm.from() <= from - DeadlineChecks.SKEW_MILLIS
-                                && ending.millis() + DeadlineChecks.SKEW_MILLIS <= calm.until());
+                || !wasCalm(ledger, command.step(), ending);
+    }
+
+    private static boolean wasCalm(Ledger ledger, Step from, Step until) {
+        return ledger.evidence.calm().stream()
+                .anyMatch(calm -> calm.from() <= from.millis() - DeadlineChecks.SKEW_MILLIS
+                        && until.millis() + DeadlineChecks.SKEW_MILLIS <= calm.until());
     }
 }

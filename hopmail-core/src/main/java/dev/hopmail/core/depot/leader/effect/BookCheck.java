@@ -31,6 +31,7 @@ public final class BookCheck {
 
     private long freshUntilNanos;
     private long openedNanos;
+    private long openedVersion;
     private long askedNanos;
     private long deafUntilNanos;
 
@@ -55,8 +56,10 @@ public final class BookCheck {
             // Nobody has asked meanwhile, so that silence was not the roster's.
             waiting.clear();
         }
-        if (waiting.isEmpty()) {
+        // While holds change fast, each answer is a newer book. That is no silence.
+        if (waiting.isEmpty() || holds.version() != openedVersion) {
             openedNanos = now;
+            openedVersion = holds.version();
         }
         if (waiting.isEmpty() || now - askedNanos >= ASK_AGAIN_NANOS) {
             askedNanos = now;

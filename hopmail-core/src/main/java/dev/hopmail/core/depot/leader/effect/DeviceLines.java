@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one attempt at a device be under way at a time, across this depot's agents, first come first served. A second would
@@ -93,6 +94,19 @@ final class DeviceLines {
             line.waiting.remove(command);
             line.underWay.put(command, env.nanos());
         }
+    }
+
+    /** Another agent whose attempt the command waits for, or null. */
+    @Nullable
+    String ahead(Resident agent, long number) {
+        Line line = byCommand.get(new Command(agent.name, number));
+        return line == null
+                ? null
+                : line.underWay.keySet().stream()
+                        .map(Command::agent)
+                        .filter(name -> !name.equals(agent.name))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private Line join(Command command, Resident agent, Effects.Pending effect) {

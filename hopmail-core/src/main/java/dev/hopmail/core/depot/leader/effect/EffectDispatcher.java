@@ -340,8 +340,7 @@ public final class EffectDispatcher implements Reviewer {
             }
             long leftMicros = effect.act().deadlineMicros() - micros(agent, effect);
             if (leftMicros < 0) {
-                String waited = offLimits.awaitsApproval(effect) ? ", while it waited for approval" : "";
-                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED + waited);
+                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED + waited(agent, effect));
                 // One that is busy stays, and the judged time can step back to before its deadline.
                 wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
                 continue;
@@ -352,6 +351,14 @@ public final class EffectDispatcher implements Reviewer {
                 return;
             }
         }
+    }
+
+    private String waited(Resident agent, Effects.Pending effect) {
+        if (offLimits.awaitsApproval(effect)) {
+            return ", while it waited for approval";
+        }
+        String ahead = lines.ahead(agent, effect.number());
+        return ahead == null ? "" : ", while " + ahead + " had an attempt at its device under way";
     }
 
     /** Not only each device's oldest: one that waited its turn could act on some later visit to its host. */
