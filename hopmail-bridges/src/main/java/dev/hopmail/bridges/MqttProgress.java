@@ -182,9 +182,13 @@ final class MqttProgress {
                 new IOException("another bridge has started with the client id " + broker.clientId()));
     }
 
-    private Change beginChange() {
+    private Change beginChange() throws InterruptedException {
         String next = mine.renewed();
         bridge.notebook.put(key, inRoster + "\n" + next);
+        // A stop may have cut that write short, and the next run would take the folder for an older copy.
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
         Change begun = new Change(next, bridge.roster.swap(key, inRoster, next), List.copyOf(waiting));
         waiting.clear();
         // It wakes the bridge's thread.

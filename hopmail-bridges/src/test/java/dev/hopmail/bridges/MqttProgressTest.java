@@ -98,6 +98,15 @@ class MqttProgressTest {
     }
 
     @Test
+    void aStopWhileTheStampIsWrittenIsNoGap() throws Exception {
+        MqttProgress progress = start(cluster, "disk", false);
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> keepOne(progress)).isInstanceOf(InterruptedException.class);
+        resume("disk");
+        assertThat(home.resolve("disk")).isEmptyFile();
+    }
+
+    @Test
     void aBridgeEndsOnceAnotherHasItsClientId() throws Exception {
         MqttProgress first = start(cluster, "disk", false);
         first.claim(true, true);

@@ -66,17 +66,16 @@ public final class BundleReader {
     private CompletableFuture<byte[]> fetch(long version, int offset) {
 
         if (slicesUntilProbe-- > 0) {
-            return timed(new SupervisorRequest.FetchSlice(version, offset, sliceBytes), offset);
+            return timed(new SupervisorRequest.FetchSlice(version, offset, sliceBytes));
         }
         slicesUntilProbe = SLICES_PER_PROBE;
         earlierLeastNanos = leastNanos;
         leastNanos = Long.MAX_VALUE;
         // An empty slice takes just the round trip.
-        return timed(new SupervisorRequest.FetchSlice(version, offset, 0), offset)
-                .thenCompose(_ -> fetch(version, offset));
+        return timed(new SupervisorRequest.FetchSlice(version, offset, 0)).thenCompose(_ -> fetch(version, offset));
     }
 
-    private CompletableFuture<byte[]> timed(SupervisorRequest request, int offset) {
+    private CompletableFuture<byte[]> timed(SupervisorRequest request) {
         long askedNanos = env.nanos();
         CompletableFuture<Answer> call = caller.call(request, TIMEOUT);
         return call.thenApply(answer -> {

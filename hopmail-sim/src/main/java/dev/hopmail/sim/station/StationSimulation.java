@@ -153,7 +153,7 @@ public final class StationSimulation {
 
     private void orderOnce(SimCluster cluster, RosterRequest request) {
         world.await(
-                cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(120))
+                cluster.connect(cluster.addClientMachine(), Duration.ofMinutes(2))
                         .call(ClusterMap.ROSTER, request),
                 PATIENCE_NANOS);
     }

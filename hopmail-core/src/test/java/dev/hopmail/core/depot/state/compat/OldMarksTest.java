@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,7 @@ class OldMarksTest implements Deduplicator.Marks {
 
     private static SourceLetter letter(int position, int seconds) {
         long micros = seconds == UNTIMED ? SourceLetter.NO_TIME : (1L + seconds + position) * 1_000_000;
-        return new SourceLetter(position, micros, Objects.hash(micros), Payload.of("x"), null);
+        return new SourceLetter(position, micros, Long.hashCode(micros), Payload.of("x"), null);
     }
 
     private void store(String name, int from, int until, int seconds) {
