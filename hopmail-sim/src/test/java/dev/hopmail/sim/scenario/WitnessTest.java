@@ -106,8 +106,10 @@ class WitnessTest {
         startServers();
     }
 
-    /** The snapshot is taken between two of the server's processes, so its memory is the evidence that one left. It is only seconds old. */
-    /** Unless its clock goes back too, as by a hypervisor that sets it forward, no peer can tell. */
+    /**
+     * The snapshot is taken between two of the server's processes, so its memory is the evidence that one left. It is only seconds old.
+     * Unless its clock goes back too, no peer can tell.
+     */
     private void resumeFromASnapshot(boolean clockGoesBack) {
         saveFirstMail();
         SimServer resumed = servers.get(0);
