@@ -35,13 +35,15 @@ public final class Plan {
      *
      * @param layout turns the site's map into the one whose servers and sizes of groups are wanted
      * @param switchedOff servers that the operator says are off, and will not come back by themselves
+     * @param builtInTypes the agent types that hosts can run without a jar
      */
     public record Order(
             String operator,
             long micros,
             RandomGenerator random,
             UnaryOperator<ClusterMap> layout,
-            List<String> switchedOff) {}
+            List<String> switchedOff,
+            List<String> builtInTypes) {}
 
     private final Remains remains;
     private final Site site;
@@ -237,6 +239,7 @@ public final class Plan {
             case ROSTER ->
                 roster.finish(
                         map,
+                        order.builtInTypes(),
                         level(),
                         census::hasRecorded,
                         new AuditEntry(order.micros(), order.operator(), "restore", "era " + map.era(), origin()));

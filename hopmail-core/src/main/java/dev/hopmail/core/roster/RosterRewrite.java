@@ -67,12 +67,20 @@ public final class RosterRewrite {
     /**
      * Gives the snapshot's chunks. Join tokens are gone, since the lost future may have used them.
      *
+     * @param builtInTypes those that need no jar. A roster that is rebuilt must not take the lost jar's for such.
      * @param level the one at which the era begins, which may be above the data's
      * @param recorded the commands that the restored agents have recorded. The roster's part of a cut ends last, and may have more.
      */
-    public Iterator<byte[]> finish(ClusterMap map, int level, Predicate<CommandNote> recorded, AuditEntry audit) {
+    public Iterator<byte[]> finish(
+            ClusterMap map, List<String> builtInTypes, int level, Predicate<CommandNote> recorded, AuditEntry audit) {
         if (!state.founded()) {
-            state.apply(new RosterRecord.Founded(map), 0);
+            state.apply(
+                    new RosterRecord.Founded(map.withCode(
+                            map.agentTypes().stream()
+                                    .filter(builtInTypes::contains)
+                                    .toList(),
+                            0)),
+                    0);
         }
         CanaryStatus canary = state.canary();
         if (canary != null && canary.running()) {

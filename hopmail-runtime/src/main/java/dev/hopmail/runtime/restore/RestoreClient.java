@@ -16,6 +16,7 @@ import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.disk.SpillFolder;
+import dev.hopmail.runtime.host.BuiltInCode;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.runtime.operate.Operator;
@@ -71,7 +72,13 @@ public final class RestoreClient implements Connection, AutoCloseable {
         return new Plan(
                 remains.spillingTo(SpillFolder.temporary()),
                 site,
-                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout, switchedOff),
+                new Plan.Order(
+                        credentials.identity().name(),
+                        micros,
+                        new SecureRandom(),
+                        layout,
+                        switchedOff,
+                        List.copyOf(new BuiltInCode().types())),
                 progress);
     }
 

@@ -70,7 +70,13 @@ public final class SimRestore implements Connection {
         return new Plan(
                 remains.spillingTo(SimSpill.temporary(cluster.world().now())),
                 site,
-                new Plan.Order(operator, machine.micros(), random, layout, off),
+                new Plan.Order(
+                        operator,
+                        machine.micros(),
+                        random,
+                        layout,
+                        off,
+                        cluster.founding().map().agentTypes()),
                 _ -> {});
     }
 

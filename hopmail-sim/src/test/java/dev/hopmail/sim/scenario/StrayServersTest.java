@@ -287,7 +287,7 @@ class StrayServersTest {
         Plan plan = new Plan(
                 backup.remains(),
                 new Site(restore, filed),
-                new Plan.Order("ops", 0, new SplittableRandom(1), UnaryOperator.identity(), List.of()),
+                new Plan.Order("ops", 0, new SplittableRandom(1), UnaryOperator.identity(), List.of(), List.of()),
                 _ -> {});
 
         assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("--switched-off x,y.");
@@ -377,7 +377,7 @@ class StrayServersTest {
         return new Plan(
                 backup.remains(),
                 restore.site(),
-                new Plan.Order("ops", micros, new SplittableRandom(1), UnaryOperator.identity(), List.of()),
+                new Plan.Order("ops", micros, new SplittableRandom(1), UnaryOperator.identity(), List.of(), List.of()),
                 _ -> {});
     }
 
