@@ -7,6 +7,7 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.Answer;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
@@ -19,6 +20,7 @@ import dev.hopmail.api.Wait;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.Sender;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +55,21 @@ class StepsTest {
                     turn.all(ping(turn, 5), turn.ask(DeviceRead.at("host-1", "rtu", "volts")), turn.command(open))
                             .then("joined", 9);
                 case "none" -> turn.all().then("joined", 0);
+                case "both" -> turn.all(ping(turn, 5), turn.command(open)).then("joined", 2);
+                case "huge context" -> {
+                    Wait wait = ping(turn, 1);
+                    assertThatThrownBy(() -> wait.then("recalled", new byte[Limits.MESSAGE_BYTES]))
+                            .hasMessageContaining("over the limit");
+                }
+                case "smaller context" -> {
+                    Wait wait = ping(turn, 2);
+                    assertThatThrownBy(() -> wait.then("recalled", new byte[Limits.MESSAGE_BYTES]))
+                            .hasMessageContaining("over the limit");
+                    wait.then("recalled", new byte[1]);
+                }
+                case "long kind" ->
+                    turn.ask("peer", new Payload("k".repeat(Limits.NAME_CHARS), new byte[0]), LIMIT)
+                            .then("heard");
                 case "many" ->
                     IntStream.range(0, 2_000).forEach(i -> ping(turn, i).then("counted"));
                 case "fragile" -> ping(turn, 1).then("fragile");
@@ -86,6 +103,11 @@ class StepsTest {
         void joined(Turn turn, List<Answer> answers, int context) {
             answers.forEach(answer -> heard(turn, answer));
             turn.emit("log", "joined " + context);
+        }
+
+        @Step
+        void recalled(Turn turn, Answer answer, byte[] context) {
+            heard(turn, answer);
         }
 
         @Step
@@ -249,6 +271,73 @@ class StepsTest {
         cluster.settle();
 
         assertThat(log(cluster)).containsExactly("OK 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ask, OK 1", "ask badly, REJECTED", "long kind, REJECTED"})
+    void anAnswerThatCameInTimeIsNotLostBehindABacklog(String order, String heard) {
+        TestCluster cluster = withSilentPeer(builder());
+        cluster.send("asker", order);
+        cluster.await(cluster.client().pause("asker"));
+        Sender bulk = cluster.client().sender("ops/bulk");
+        IntStream.range(0, 300).forEach(i -> cluster.await(bulk.send("asker", i)));
+        wakePeer(cluster);
+        cluster.skip(LIMIT.multipliedBy(2));
+        cluster.await(cluster.client().resume("asker"));
+        cluster.settle();
+
+        assertThat(log(cluster)).hasSize(301).endsWith(heard);
+    }
+
+    @Test
+    void aPurgedAnswerLeavesItsTimeLimit() {
+        TestCluster cluster = withSilentPeer(builder());
+        cluster.send("asker", "ask");
+        cluster.await(cluster.client().pause("asker"));
+        wakePeer(cluster);
+        cluster.await(cluster.client().purge("asker"));
+        cluster.await(cluster.client().resume("asker"));
+        cluster.skip(LIMIT);
+
+        assertThat(log(cluster)).containsExactly("TIMED_OUT");
+    }
+
+    @Test
+    void aStepThatALimitRefusesTakesItsQuestionBackAndMayBeNamedAgain() {
+        TestCluster cluster = withSilentPeer(builder());
+        cluster.send("asker", "huge context");
+        assertThat(cluster.read("asker").values()).isEmpty();
+        cluster.send("asker", "smaller context");
+        assertThat(cluster.await(cluster.client().inspect("peer")).mailbox()).isEqualTo(1);
+        wakePeer(cluster);
+
+        assertThat(log(cluster)).containsExactly("OK 2");
+    }
+
+    @Test
+    void aResolutionTakesThePlaceOfAnOutcomeThatWaitsForItsGroup() {
+        TestCluster cluster = withSilentPeer(builder());
+        rtu.loseNextAnswer();
+        cluster.send("asker", "both");
+        cluster.advance(Duration.ofSeconds(5));
+        cluster.crash("host-1");
+        cluster.restart("host-1");
+        cluster.await(cluster.client().resolve("asker", rtu.actions().getFirst().id(), true));
+        wakePeer(cluster);
+
+        assertThat(log(cluster)).containsExactly("OK 5", "OK", "joined 2");
+    }
+
+    @Test
+    void theStepOfAnEmptyGroupGoesBeforeWaitingMail() {
+        TestCluster cluster = start(builder());
+        cluster.await(cluster.client().pause("asker"));
+        cluster.send("asker", "none");
+        cluster.send("asker", 1);
+        cluster.await(cluster.client().resume("asker"));
+        cluster.settle();
+
+        assertThat(log(cluster)).containsExactly("joined 0", "mail Integer");
     }
 
     @Test

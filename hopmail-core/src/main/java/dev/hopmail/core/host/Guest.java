@@ -113,7 +113,7 @@ final class Guest {
         unfinishedEffects = copy.unfinishedEffects();
         retiring = copy.retiring();
         caution = copy.caution();
-        if (copy.timerFirst()) {
+        if (copy.timerFirst() || TurnWaits.endsEmptyGroup(memory.nextTimer())) {
             timer = TimerState.ADMITTED;
             timerPassedOver = true;
         }

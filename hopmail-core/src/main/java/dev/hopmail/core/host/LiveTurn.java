@@ -7,7 +7,6 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
-import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Question;
 import dev.hopmail.api.StateKey;
@@ -158,7 +157,12 @@ final class LiveTurn implements Turn {
         return waits();
     }
 
-    private TurnWaits waits() {
+    /** The timer of an empty group that it has begun, if any. */
+    Action.@Nullable SetTimer nextStep() {
+        return waits == null ? null : waits.nextStep();
+    }
+
+    TurnWaits waits() {
         checkLive();
         if (waits == null) {
             waits = new TurnWaits(this, guest, Objects.requireNonNull(guest.instance), nonce());
@@ -208,9 +212,7 @@ final class LiveTurn implements Turn {
     private void finish() {
         if (step.entry == null && step.timer == null) {
             guest.arrival = null;
-        } else if (step.entry instanceof Entry.ReadEnded
-                || (step.entry instanceof Entry.EffectEnded ended
-                        && ended.outcome().status() != Outcome.Status.UNKNOWN)) {
+        } else if (step.entry != null && step.entry.finishesEffect()) {
             guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
         }
         if (gaveDuration) {
@@ -288,7 +290,7 @@ final class LiveTurn implements Turn {
         if (undo == null) {
             return false;
         }
-        undo.rollBack();
+        undo.rollBackTo(0);
         if (waits != null) {
             guest.waits = null;
         }
@@ -315,6 +317,45 @@ final class LiveTurn implements Turn {
             claimRoom(Math.ceilDiv(total, TurnRoom.STEP_BYTES) * TurnRoom.STEP_BYTES);
         }
         bytes = (int) total;
+    }
+
+    /** Keeps so much of its limit from the handler, or with a negative measure gives that back. */
+    void reserve(long measure) {
+        admit(measure);
+    }
+
+    /** What a turn had recorded at some moment. */
+    record Point(Actions.Draft.End end, int bytes, int effects, boolean gaveDuration) {}
+
+    Point point() {
+        return new Point(actions.end(), bytes, effects, gaveDuration);
+    }
+
+    /** Forgets what has been recorded since. None of that may have changed the working copy. */
+    void backTo(Point point) {
+        actions.cutAt(point.end());
+        bytes = point.bytes();
+        effects = point.effects();
+        gaveDuration = point.gaveDuration();
+    }
+
+    /** For a call that records several actions. If a limit refuses one of them, none counts. */
+    void allOrNothing(Runnable call) {
+        checkLive();
+        Point before = point();
+        Undo whole = undo;
+        Undo part = whole == null ? new Undo(memory) : whole;
+        int changes = part.changes();
+        undo = part;
+        try {
+            call.run();
+        } catch (IllegalArgumentException refusal) {
+            part.rollBackTo(changes);
+            backTo(before);
+            throw refusal;
+        } finally {
+            undo = whole;
+        }
     }
 
     private void claimRoom(long wanted) {
@@ -455,17 +496,17 @@ final class LiveTurn implements Turn {
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
         String name = WaitNames.checkFree(key.name());
         boolean marked = RawValues.isMarked(Slice.of(range(key, offset, patch.length)));
-        admit(TurnLimits.measureWrite(name, patch));
-        actions.patch(name, offset, patch);
-        if (undo != null) {
-            undo.beforePatch(name, offset, patch.length);
-        }
-        changed = true;
-        memory.patch(name, offset, patch, 0, patch.length);
-        byte[] patched = Objects.requireNonNull(memory.value(name));
-        if (!marked && RawValues.needsMark(patched)) {
-            set(key, patched);
-        }
+        allOrNothing(() -> {
+            admit(TurnLimits.measureWrite(name, patch));
+            actions.patch(name, offset, patch);
+            Objects.requireNonNull(undo).beforePatch(name, offset, patch.length);
+            changed = true;
+            memory.patch(name, offset, patch, 0, patch.length);
+            byte[] patched = Objects.requireNonNull(memory.value(name));
+            if (!marked && RawValues.needsMark(patched)) {
+                set(key, patched);
+            }
+        });
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -503,8 +544,7 @@ final class LiveTurn implements Turn {
     private void post(String receiver, Payload payload, @Nullable Spawn spawn) {
         if (actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
-            int count = sent.merge(receiver, 1, Integer::sum);
-            TurnLimits.checkSends(receiver, count);
+            TurnLimits.checkSends(receiver, sent.getOrDefault(receiver, 0) + 1);
         }
         String handed = handCause();
         if (spawn == null) {
@@ -512,6 +552,9 @@ final class LiveTurn implements Turn {
             actions.send(receiver, payload, handed);
         } else {
             record(new Action.Send(receiver, payload, handed, spawn));
+        }
+        if (sent != null) {
+            sent.merge(receiver, 1, Integer::sum);
         }
     }
 
@@ -541,19 +584,21 @@ final class LiveTurn implements Turn {
         if (!limit.isPositive()) {
             throw new IllegalArgumentException("the time limit of a question must be above zero, not " + limit);
         }
-        String id = waits().newId();
-        post(MarkedMail.Role.QUESTION, agent, id, message);
-        return waits().begin(id, agent, instant(deadlineMicros(null, limit)));
+        return waits().begin(agent, instant(deadlineMicros(null, limit)), () -> {
+            String id = waits().newId();
+            post(MarkedMail.Role.QUESTION, agent, id, message);
+            return id;
+        });
     }
 
     @Override
     public Wait ask(DeviceRead read) {
-        return waits().begin(read(read), read.device(), null);
+        return waits().begin(read.device(), null, () -> read(read));
     }
 
     @Override
     public Wait command(Effect command) {
-        return waits().begin(effect(command), command.device(), null);
+        return waits().begin(command.device(), null, () -> effect(command));
     }
 
     @Override
@@ -585,14 +630,19 @@ final class LiveTurn implements Turn {
         // An exception's message may be null.
         String text = Objects.requireNonNullElse(reason, "no reason was given");
         String cut = text.substring(0, Math.min(text.length(), Limits.DETAIL_CHARS));
-        byte[] whole = letter.payload().bytes();
+        Entry.Letter mail = letter;
+        allOrNothing(() -> recordRejection(mail, cut));
+        rejected = true;
+    }
+
+    private void recordRejection(Entry.Letter mail, String cut) {
+        byte[] whole = mail.payload().bytes();
         record(new Action.Reject(
                 cut,
-                new Payload(payloadOf(letter).kind(), Arrays.copyOf(whole, Math.min(whole.length, Limits.EMIT_BYTES))),
+                new Payload(payloadOf(mail).kind(), Arrays.copyOf(whole, Math.min(whole.length, Limits.EMIT_BYTES))),
                 whole.length,
                 handCause()));
-        rejected = true;
-        long canary = context.choice().blamed(self(), letter.sender());
+        long canary = context.choice().blamed(self(), mail.sender());
         if (canary != 0) {
             record(new Action.BlameCanary(canary));
         }
@@ -748,11 +798,15 @@ final class LiveTurn implements Turn {
                 micros,
                 read ? "" : step.describe(guest, true),
                 guest.bundle);
-        record(act);
         // With both it is judged as an instant, which goes by its age too.
         if (limit != null && effect.deadline() == null) {
-            record(new Action.Within(-context.clock().correctionMicros()));
+            allOrNothing(() -> {
+                record(act);
+                record(new Action.Within(-context.clock().correctionMicros()));
+            });
             gaveDuration |= !read;
+        } else {
+            record(act);
         }
         return act.id(guest.name, guest.effects + ++effects);
     }

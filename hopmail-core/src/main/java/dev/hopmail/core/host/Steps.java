@@ -31,6 +31,14 @@ final class Steps {
         size++;
     }
 
+    void addFirst(Step step) {
+        step.next = first;
+        first = step;
+        if (size++ == 0) {
+            last = step;
+        }
+    }
+
     Step remove() {
         Step step = first();
         first = step.next;

@@ -2,6 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Answer;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Wait;
 import dev.hopmail.client.AgentFilter;
@@ -12,15 +13,18 @@ import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.step.WatchedAgent;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Memory;
+import dev.hopmail.core.uplink.TurnLimits;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TurnWaits {
     private static final byte[] TAG_VALUE = ('"' + AgentFilter.STEP_TAG_VALUE + '"').getBytes(StandardCharsets.UTF_8);
+    // Left by readings for the refusals of the rest of their group.
+    private static final int SPARE_BYTES = 1 << 20;
 
     private final LiveTurn turn;
     private final Guest guest;
@@ -39,8 +45,13 @@ final class TurnWaits {
     private final WaitCounts counts;
     private final String nonce;
     private final List<Unnamed> begun = new ArrayList<>(2);
-    // Those whose tags may have to change. That is left to the end, so that a step which waits again writes none.
-    private final Set<String> touchedSteps = new TreeSet<>();
+    // Those whose tags may have to go. That is left to the end, so that a step which waits again writes none.
+    private final Set<String> endedSteps = new TreeSet<>();
+    // For removing those tags, which no limit may refuse once the handler has returned.
+    private long reservedBytes;
+    // Questions that have no timer yet.
+    private int timersOwed;
+    private @Nullable String emptyGroup;
     private int ids;
 
     /** Before the turn has opened or ended any. */
@@ -67,12 +78,37 @@ final class TurnWaits {
         keys.stream().filter(WaitNames::isWait).forEach(key -> found.add(StoredWait.decode(value(key)), 1));
         for (String key : keys) {
             if (WaitNames.isTag(key)) {
-                touchedSteps.add(WaitNames.stepOf(key));
+                mayEnd(WaitNames.stepOf(key));
             } else if (WaitNames.isOfGroup(key) && !found.hasGroup(WaitNames.groupOf(key))) {
                 turn.erase(key);
+            } else if (WaitNames.isAnswer(key)) {
+                noteIfUnknown(found, key, StoredWait.decodeAnswer(value(key)));
             }
         }
         return found;
+    }
+
+    private static void noteIfUnknown(WaitCounts counts, String key, Answer answer) {
+        if (answer.status() == Answer.Status.UNKNOWN) {
+            counts.unknown.put(answer.id(), key);
+        }
+    }
+
+    private void mayEnd(String step) {
+        if (endedSteps.add(step)) {
+            long measure = TurnLimits.measure(new Action.Remove(WaitNames.ofTag(step)));
+            turn.reserve(measure);
+            reservedBytes += measure;
+        }
+    }
+
+    static boolean endsEmptyGroup(Action.@Nullable SetTimer timer) {
+        StoredWait wait = timer != null && WaitNames.isWait(timer.name()) ? ofTimer(timer) : null;
+        return wait != null && !wait.group().isEmpty() && wait.size() == 0;
+    }
+
+    Action.@Nullable SetTimer nextStep() {
+        return emptyGroup == null ? null : memory.timer(WaitNames.ofWait(emptyGroup));
     }
 
     private byte[] value(String key) {
@@ -88,9 +124,18 @@ final class TurnWaits {
         return (guest.turns + 1) + "." + ids++ + "-" + nonce;
     }
 
-    /** A question has a {@code due} time. A command or a read has none, since its depot always says how it ended. */
-    Wait begin(String id, String from, @Nullable Instant due) {
-        return add(new Single(id, from, due));
+    /**
+     * A question has a {@code due} time. A command or a read has none, since its depot always says how it ended.
+     *
+     * @param request records the question, command or read, and gives its id
+     */
+    Wait begin(String from, @Nullable Instant due, Supplier<String> request) {
+        TurnLimits.require(
+                due == null || memory.timerCount() + timersOwed < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+        Single single = new Single(from, due, request);
+        single.record();
+        timersOwed += single.timers();
+        return add(single);
     }
 
     Wait all(List<Wait> waits) {
@@ -129,6 +174,33 @@ final class TurnWaits {
         goOn(wait, answer.apply(wait.from()));
     }
 
+    /** Ends a read's wait. A reading that its group cannot keep is refused, or nothing would end that group. */
+    void reading(String key, Answer answer) {
+        StoredWait wait = StoredWait.decode(value(key));
+        long bytes = Memory.size(WaitNames.ofAnswer(wait.group(), wait.index()), StoredWait.encodeAnswer(answer));
+        boolean fits = !counts.hasOthersInGroup(wait) || memory.bytes() + bytes <= Limits.STATE_BYTES - SPARE_BYTES;
+        String detail = "with this reading, the agent's state would be over the limit of " + Limits.STATE_BYTES;
+        answer(
+                key,
+                fits || answer.value().bytes().length <= detail.length()
+                        ? answer
+                        : new Answer(answer.id(), answer.from(), Answer.Status.REFUSED, Payload.EMPTY, detail));
+    }
+
+    /** Says whether a group still keeps that command's unknown outcome. If so, its step gets this answer instead. */
+    boolean replaceUnknown(Answer resolution) {
+        String key = counts.unknown.remove(resolution.id());
+        if (key != null) {
+            keep(key, resolution);
+        }
+        return key != null;
+    }
+
+    private void keep(String key, Answer answer) {
+        turn.writeRaw(key, StoredWait.encodeAnswer(answer));
+        noteIfUnknown(counts, key, answer);
+    }
+
     /** Ends a command's or a read's wait. */
     void answer(String key, Answer answer) {
         StoredWait wait = StoredWait.decode(value(key));
@@ -137,11 +209,12 @@ final class TurnWaits {
     }
 
     private void goOn(StoredWait wait, Answer answer) {
-        count(wait, -1);
+        counts.add(wait, -1);
+        mayEnd(wait.step());
         if (wait.group().isEmpty()) {
             run(wait.step(), answer, wait.context());
         } else if (counts.hasGroup(wait.group())) {
-            turn.writeRaw(WaitNames.ofAnswer(wait.group(), wait.index()), StoredWait.encodeAnswer(answer));
+            keep(WaitNames.ofAnswer(wait.group(), wait.index()), answer);
         } else {
             endGroup(wait, answer);
         }
@@ -157,6 +230,7 @@ final class TurnWaits {
                 answers.add(StoredWait.decodeAnswer(stored));
             }
         }
+        answers.forEach(each -> counts.unknown.remove(each.id()));
         byte[] context = take(WaitNames.ofContext(last.group()));
         // It lacks one if a retirement or a skip has dropped a question's timer, which calls the step off.
         if (answers.size() == last.size()) {
@@ -186,36 +260,29 @@ final class TurnWaits {
         }
     }
 
-    private void count(StoredWait wait, int change) {
-        counts.add(wait, change);
-        touchedSteps.add(wait.step());
-    }
-
     /** Once the handler has returned. */
     void finish() {
         for (Unnamed wait : begun) {
-            if (!wait.taken) {
-                var forgotten = new IllegalStateException("no step was named for " + wait + "; call then(step) on it");
+            if (!wait.taken && !wait.withdrawn) {
+                var forgotten = new IllegalStateException("no step was named for " + wait
+                        + (wait.refusal == null ? "; call then(step) on it" : ", since " + wait.refusal));
                 tellWatcher(forgotten);
                 throw forgotten;
             }
         }
-        for (String step : touchedSteps) {
-            String tag = WaitNames.ofTag(step);
-            if (!counts.hasStep(step)) {
-                turn.erase(tag);
-            } else if (memory.value(tag) == null) {
-                turn.write(tag, TAG_VALUE);
-            }
-        }
+        turn.reserve(-reservedBytes);
+        endedSteps.stream().filter(step -> !counts.hasStep(step)).forEach(step -> turn.erase(WaitNames.ofTag(step)));
     }
 
     private abstract class Unnamed implements Wait {
         /** It has its step, or is in a group. */
         boolean taken;
 
-        // If a limit stops a group halfway, a second try must not store its first members again.
-        private boolean tried;
+        /** A limit has refused its step, and what it waits for has been taken out of the turn. */
+        boolean withdrawn;
+
+        @Nullable
+        String refusal;
 
         @Override
         public void then(String step) {
@@ -229,53 +296,114 @@ final class TurnWaits {
 
         private void name(String step, @Nullable Object context) {
             turn.checkLive();
-            if (taken || tried) {
+            if (taken) {
                 throw new IllegalStateException(this + " has been given a step already, or been passed to turn.all");
             }
             StepMethod method = StepMethod.find(agent, step, this instanceof Group, context != null);
             byte[] encoded = context == null ? null : method.encodeContext(context);
-            tried = true;
-            store(step, encoded);
+            List<StoredWait> stored = new ArrayList<>(1);
+            try {
+                turn.allOrNothing(() -> {
+                    if (withdrawn) {
+                        singles().forEach(Single::record);
+                    }
+                    store(step, encoded, stored);
+                    if (!stored.isEmpty() && memory.value(WaitNames.ofTag(step)) == null) {
+                        turn.write(WaitNames.ofTag(step), TAG_VALUE);
+                    }
+                });
+            } catch (IllegalArgumentException limit) {
+                refusal = limit.getMessage();
+                withdrawIfLast();
+                throw limit;
+            }
+            stored.forEach(wait -> counts.add(wait, 1));
+            oweNoTimers();
             taken = true;
         }
 
-        abstract void store(String step, byte @Nullable [] context);
+        /** Whatever was recorded later may count on it, as a command's id does. */
+        private void withdrawIfLast() {
+            LiveTurn.Point start = turn.point();
+            List<Single> latestFirst = singles().stream()
+                    .sorted(Comparator.comparingInt(
+                            single -> -single.after.end().count()))
+                    .toList();
+            for (Single single : latestFirst) {
+                if (withdrawn || !single.after.equals(start)) {
+                    return;
+                }
+                start = single.before;
+            }
+            turn.backTo(start);
+            oweNoTimers();
+            withdrawn = true;
+        }
+
+        private void oweNoTimers() {
+            timersOwed -=
+                    withdrawn ? 0 : singles().stream().mapToInt(Single::timers).sum();
+        }
+
+        abstract List<Single> singles();
+
+        /** Adds each wait that it has stored to the list. */
+        abstract void store(String step, byte @Nullable [] context, List<StoredWait> stored);
 
         @SuppressWarnings("ReferenceEquality") // The very same turn.
         boolean isFreeIn(TurnWaits waits) {
-            return !taken && waits == TurnWaits.this;
+            return !taken && !withdrawn && waits == TurnWaits.this;
         }
     }
 
     private final class Single extends Unnamed {
-        private final String id;
         private final String from;
         private final @Nullable Instant due;
+        private final Supplier<String> request;
+        private String id = "";
+        // The turn around its request.
+        private LiveTurn.Point before = turn.point();
+        private LiveTurn.Point after = before;
 
-        Single(String id, String from, @Nullable Instant due) {
-            this.id = id;
+        Single(String from, @Nullable Instant due, Supplier<String> request) {
             this.from = from;
             this.due = due;
+            this.request = request;
+        }
+
+        void record() {
+            before = turn.point();
+            id = request.get();
+            after = turn.point();
+        }
+
+        int timers() {
+            return due == null ? 0 : 1;
         }
 
         @Override
-        void store(String step, byte @Nullable [] context) {
-            store(new StoredWait(step, from, "", 0, 0, context));
+        List<Single> singles() {
+            return List.of(this);
         }
 
-        void store(StoredWait wait) {
-            if (due == null) {
-                turn.writeRaw(WaitNames.ofWait(id), wait.encode());
-                count(wait, 1);
-            } else if (!guest.retiring) {
-                turn.putTimer(WaitNames.ofWait(id), due, new Payload("", wait.encode()));
-                count(wait, 1);
-            }
+        @Override
+        void store(String step, byte @Nullable [] context, List<StoredWait> stored) {
+            write(id, due, new StoredWait(step, from, "", 0, 0, context), stored);
         }
 
         @Override
         public String toString() {
             return "the wait for " + from;
+        }
+    }
+
+    private void write(String id, @Nullable Instant due, StoredWait wait, List<StoredWait> stored) {
+        if (due == null) {
+            turn.writeRaw(WaitNames.ofWait(id), wait.encode());
+            stored.add(wait);
+        } else if (!guest.retiring) {
+            turn.putTimer(WaitNames.ofWait(id), due, new Payload("", wait.encode()));
+            stored.add(wait);
         }
     }
 
@@ -287,18 +415,24 @@ final class TurnWaits {
         }
 
         @Override
-        void store(String step, byte @Nullable [] context) {
+        List<Single> singles() {
+            return members;
+        }
+
+        @Override
+        void store(String step, byte @Nullable [] context, List<StoredWait> stored) {
             String group = newId();
             if (context != null) {
                 turn.writeRaw(WaitNames.ofContext(group), context);
             }
             for (int i = 0; i < members.size(); i++) {
                 Single member = members.get(i);
-                member.store(new StoredWait(step, member.from, group, i, members.size(), null));
+                write(member.id, member.due, new StoredWait(step, member.from, group, i, members.size(), null), stored);
             }
             if (members.isEmpty()) {
                 // Its step still needs a turn of its own.
-                new Single(group, "", turn.now()).store(new StoredWait(step, "", group, 0, 0, null));
+                write(group, turn.now(), new StoredWait(step, "", group, 0, 0, null), stored);
+                emptyGroup = emptyGroup == null ? group : emptyGroup;
             }
         }
 

@@ -41,7 +41,14 @@ final class Undo {
         inverses.add(() -> memory.apply(inverse));
     }
 
-    void rollBack() {
-        inverses.reversed().forEach(Runnable::run);
+    int changes() {
+        return inverses.size();
+    }
+
+    /** Undoes all but the first so many changes. */
+    void rollBackTo(int changes) {
+        while (inverses.size() > changes) {
+            inverses.removeLast().run();
+        }
     }
 }

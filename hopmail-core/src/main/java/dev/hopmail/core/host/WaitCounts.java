@@ -12,6 +12,9 @@ final class WaitCounts {
     private final Map<String, Integer> bySteps = new HashMap<>(2);
     private final Map<String, Integer> byGroups = new HashMap<>(2);
 
+    /** By their commands' ids, the keys of unknown outcomes that are stored for a group. */
+    final Map<String, String> unknown = new HashMap<>(2);
+
     void add(StoredWait wait, int change) {
         add(bySteps, wait.step(), change);
         if (!wait.group().isEmpty()) {
@@ -25,6 +28,10 @@ final class WaitCounts {
 
     boolean hasStep(String step) {
         return bySteps.containsKey(step);
+    }
+
+    boolean hasOthersInGroup(StoredWait wait) {
+        return byGroups.getOrDefault(wait.group(), 0) > 1;
     }
 
     boolean hasGroup(String group) {

@@ -6,6 +6,7 @@ import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.step.MarkedMail;
 import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.Action;
@@ -24,12 +25,13 @@ final class WaitEndings {
         }
     }
 
-    /** An answer that comes back is dropped. Its asker has retired, or will time out. */
+    /** An answer that comes back is dropped, since its asker has retired, unless an operator has recalled it. */
     static void returned(LiveTurn turn, Agent agent, Undeliverable mail) {
         MarkedMail marked = MarkedMail.of(mail.payload());
         if (marked == null) {
             agent.onUndeliverable(turn, mail);
-        } else if (marked.role() == MarkedMail.Role.PLAIN) {
+        } else if (marked.role() == MarkedMail.Role.PLAIN
+                || (marked.role() == MarkedMail.Role.ANSWER && mail.reason().equals(Recall.REASON))) {
             agent.onUndeliverable(turn, new Undeliverable(mail.receiver(), marked.payload(), mail.reason()));
         } else if (marked.role() == MarkedMail.Role.QUESTION) {
             endQuestion(turn, marked.id(), Answer.Status.RETURNED, Payload.EMPTY, mail.reason());
@@ -55,23 +57,23 @@ final class WaitEndings {
             case EXPIRED -> Answer.Status.EXPIRED;
         };
         turn.endingWait()
-                .answer(key, new Answer(reading.id(), reading.device(), status, reading.value(), reading.detail()));
+                .reading(key, new Answer(reading.id(), reading.device(), status, reading.value(), reading.detail()));
     }
 
-    /** An unknown outcome ends its wait, so the operator's resolution is for {@link Agent#onOutcome}. */
+    /** An unknown outcome ends its wait, so the operator's resolution is for {@link Agent#onOutcome}, once the step has run. */
     static void ended(LiveTurn turn, Agent agent, Outcome outcome) {
         String key = WaitNames.ofWait(outcome.id());
-        if (turn.memory().value(key) == null) {
-            agent.onOutcome(turn, outcome);
-            return;
-        }
         Answer.Status status = switch (outcome.status()) {
             case CONFIRMED -> Answer.Status.OK;
             case REFUSED -> Answer.Status.REFUSED;
             case EXPIRED -> Answer.Status.EXPIRED;
             case UNKNOWN -> Answer.Status.UNKNOWN;
         };
-        turn.endingWait()
-                .answer(key, new Answer(outcome.id(), outcome.device(), status, Payload.EMPTY, outcome.detail()));
+        Answer answer = new Answer(outcome.id(), outcome.device(), status, Payload.EMPTY, outcome.detail());
+        if (turn.memory().value(key) != null) {
+            turn.endingWait().answer(key, answer);
+        } else if (!turn.waits().replaceUnknown(answer)) {
+            agent.onOutcome(turn, outcome);
+        }
     }
 }

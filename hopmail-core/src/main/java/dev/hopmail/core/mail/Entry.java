@@ -27,6 +27,12 @@ public sealed interface Entry {
         return 0;
     }
 
+    /** Whether it is the last word of a command or a read. */
+    default boolean finishesEffect() {
+        return this instanceof ReadEnded
+                || (this instanceof EffectEnded ended && ended.outcome().status() != Outcome.Status.UNKNOWN);
+    }
+
     /** As {@link Footprint}. */
     default long footprint() {
         return Footprint.ENTRY + Footprint.ofText(cause());

@@ -260,6 +260,16 @@ public final class StoredEntry {
         return !isLetter() && array[contentFrom()] == Entry.RETURNED;
     }
 
+    /** False if it surely has no {@link dev.hopmail.core.step.MarkedMail}. It decodes nothing. */
+    public boolean mayBeMarked() {
+        if (!isLetter()) {
+            return isReturned();
+        }
+        // A kind follows its length, which takes one byte or two.
+        int length = contentFrom();
+        return array[length] != 0 && array[length + (array[length] < 0 ? 2 : 1)] == '@';
+    }
+
     public boolean fromOutside() {
         return peerLength() > 0 && array[at(PEER)] == '@';
     }

@@ -32,6 +32,9 @@ public enum Feature {
     /** Servers enforce a restore's guards, and say which history their word is of. */
     GUARDED_RESTORES(9),
 
+    /** A reply that is saved in time stops the timer of its question's time limit. */
+    TIMELY_REPLIES(9),
+
     /** Long lists travel as changes and in pages. */
     BOUNDED_LISTS(9);
 

@@ -45,6 +45,10 @@ public final class WaitNames {
         return name.startsWith(GROUP);
     }
 
+    public static boolean isAnswer(String name) {
+        return isOfGroup(name) && !name.endsWith("/context");
+    }
+
     public static boolean isTag(String name) {
         return name.startsWith(TAG);
     }

@@ -185,6 +185,20 @@ public abstract sealed class Actions {
             return bytes.array().length;
         }
 
+        /** The end of a draft's actions at some moment. */
+        public record End(int size, int count, long weight) {}
+
+        public End end() {
+            return new End(size, count, weight);
+        }
+
+        /** Drops what has been added since. */
+        public void cutAt(End end) {
+            size = end.size();
+            count = end.count();
+            weight = end.weight();
+        }
+
         public void clear() {
             size = 0;
             count = 0;

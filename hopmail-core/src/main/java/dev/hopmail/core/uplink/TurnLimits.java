@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.step.MarkedMail;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -93,7 +94,9 @@ public final class TurnLimits {
     }
 
     public static long measureSend(String receiver, Payload payload, @Nullable String cause) {
-        long size = ACTION_BYTES + name("an agent's", receiver) + payload(payload);
+        long size = ACTION_BYTES + name("an agent's", receiver) + payload.bytes().length + encoded(payload.kind());
+        // A mark is no part of what its sender gave.
+        Limits.checkSize(MarkedMail.unmarked(payload));
         if (receiver.charAt(0) == '@') {
             Limits.checkName("an agent's", receiver);
         }

@@ -388,6 +388,7 @@ public final class ClientRules {
                 }
                 TailRules.spendAll(rules, agent);
                 agent.mailbox().purge(rules.follows(OldRule.PURGE_DROPS_RETURNS));
+                TimelyReplies.lostMail(agent);
                 agent.outside.keySet().forEach(sender -> agent.changeLane(sender, OutsideLane::skipAllWaiting));
             }
             case RETIRE -> {

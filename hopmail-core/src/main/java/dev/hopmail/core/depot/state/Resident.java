@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
-import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.AgentRequest;
@@ -426,8 +425,7 @@ public final class Resident extends AgentHeader {
                         ? 0
                         : (int) mailbox()
                                 .word()
-                                .filter(entry -> entry.toEntry() instanceof Entry.EffectEnded ended
-                                        && ended.outcome().status() != Outcome.Status.UNKNOWN)
+                                .filter(entry -> entry.toEntry().finishesEffect())
                                 .count());
     }
 

@@ -85,6 +85,7 @@ public final class Rules {
     }
 
     private void saved(Resident agent, Mailbox into) {
+        TimelyReplies.saved(this, agent, into.newest());
         if (agent.mailbox().full()) {
             state.recount(agent);
         }

@@ -112,6 +112,7 @@ public final class Skips {
         Entry entry = agent.consume(input);
         if (entry != null) {
             agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.SKIPPED, null);
+            TimelyReplies.skipped(agent, entry);
         }
         List<Kept> all = new ArrayList<>(agent.skipped);
         all.removeIf(earlier -> earlier.id().equals(failure.id()));

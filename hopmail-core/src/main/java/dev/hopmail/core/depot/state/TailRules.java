@@ -88,6 +88,7 @@ final class TailRules {
     static void lose(Rules rules, Resident agent, List<Segment> lost) {
         Objects.requireNonNull(agent.mailbox().tail()).drop(lost::contains);
         agent.outside.keySet().forEach(sender -> agent.changeLane(sender, OutsideLane::forgetAllWaiting));
+        TimelyReplies.lostMail(agent);
         rules.endIfDrained(agent);
         rules.state.recount(agent);
     }

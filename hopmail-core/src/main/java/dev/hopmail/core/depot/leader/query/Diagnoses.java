@@ -10,8 +10,8 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.leader.mail.Transmission;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Skips;
+import dev.hopmail.core.depot.state.TimelyReplies;
 import dev.hopmail.core.mail.ReceiverQueue;
-import dev.hopmail.core.uplink.Action;
 import java.util.Comparator;
 import java.util.List;
 
@@ -24,9 +24,9 @@ final class Diagnoses {
     static Diagnosis of(Resident agent) {
         Failure failure = Skips.current(agent);
         List<Diagnosis.PendingTimer> timers = agent.memory().timers().stream()
-                .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
+                .sorted(Comparator.comparingLong(TimelyReplies::dueMicros))
                 .limit(SHOWN)
-                .map(timer -> new Diagnosis.PendingTimer(timer.name(), timer.dueMicros()))
+                .map(timer -> new Diagnosis.PendingTimer(timer.name(), TimelyReplies.dueMicros(timer)))
                 .toList();
         List<Diagnosis.Receiver> receivers = agent.outbox().queues().stream()
                 .sorted(Comparator.comparingInt(ReceiverQueue::size).reversed().thenComparing(ReceiverQueue::receiver))
