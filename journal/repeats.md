@@ -44,14 +44,13 @@ From level 9 the agent keeps the last 512 to 768 digests of each device, with ea
 A host can fall behind the tail. Its events are withheld, with a gap, if it took them before the dropped entries were taken, or if their times lie among those entries'. The first test alone failed in the simulator, where a station had kept events for a standby that was down.
 The second would silence a spare for good if its station's clock was set back. So it holds only for a host whose own times go on, or within an hour of another host's last event.
 
-Only one host at a time may bring events without a time. Another's become a gap if it took them within 5 s of the last, or in the first 10 s of a connection.
+Only one host at a time may bring events without a time. Another's become a gap if it took them within 5 s of the last, or in the first 10 s of a connection. A host that has lost its spool counts as another.
 
 ## What is left
 
 | Case | Result |
 |---|---|
-| A host loses its spool, and the station repeats an event without a time | It acts twice, after a gap |
-| A station repeats over 512 events to another host | The oldest may act twice |
+| A station repeats over 512 events to a host that has lost its spool, or to a spare over an hour later | They act twice |
 | A standby, a clock that ticks slower than contacts bounce, and a lost connection | Equal events of that tick may be left out or out of order, near a gap. The simulator checks only that none acts twice |
 | A host restarts between a change and its timed copy | Both act |
 

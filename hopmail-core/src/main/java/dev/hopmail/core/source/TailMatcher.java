@@ -39,6 +39,9 @@ public final class TailMatcher {
     /** One gap stands for the events that its host took within this time. */
     private static final long GAP_MICROS = 1_000_000;
 
+    /** No host has this name. */
+    private static final String LOST_SPOOL = "/";
+
     private static final long NOWHERE = -1;
 
     private final String host;
@@ -83,6 +86,7 @@ public final class TailMatcher {
             others.remove(before);
             last = before.last();
             micros = before.micros();
+            takenMicros = before.takenMicros();
         } else if (others.size() == MOST_REPORTERS) {
             others.removeFirst();
         }
@@ -126,6 +130,11 @@ public final class TailMatcher {
         }
         toldMicros = 0;
         return Verdict.NEW;
+    }
+
+    /** The host has lost its spool, so what that brought counts as another host's. */
+    public void spoolIsNew() {
+        untimedHost = untimedHost.equals(host) ? LOST_SPOOL : untimedHost;
     }
 
     /** Nothing tells its repeat from a new event, so only one host at a time may bring such events. */

@@ -471,7 +471,7 @@ final class SpoolTest {
         ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("gap 0", event(1)));
     }
 
-    @KnownIssue
+    @Test
     void aRepeatWithoutATimeIsKnownAfterItsSpoolWasLost() {
         rig.runSeconds(1);
         connectAndSend("on");
@@ -479,9 +479,26 @@ final class SpoolTest {
         restart(rig.cluster.host(HOST)::loseDisk);
         rig.runSeconds(1);
         connectAndSend("on");
-        List<String> diary = everything();
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsOnlyOnce("on"));
+        assertThat(everything()).containsExactly("on", "gap 0", "gap 0");
+    }
+
+    @KnownIssue
+    void aLargeWindowOfRepeatsIsKnownAfterItsSpoolWasLost() {
+        for (int life = 0; life < 2; life++) {
+            rig.runSeconds(10);
+            Spool.Connection connection = spool().connection(3_000);
+            IntStream.range(0, 3_000)
+                    .mapToObj(n -> connection.append("a", Instant.ofEpochSecond(n + 1L), event(n)))
+                    .toList()
+                    .forEach(rig::await);
+            delivered();
+            restart(rig.cluster.host(HOST)::loseDisk);
+        }
+        List<String> got =
+                delivered().stream().filter(line -> line.startsWith("e")).toList();
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(got).doesNotHaveDuplicates());
     }
 
     @Test

@@ -101,21 +101,29 @@ final class SpooledLetters {
     /** For a letter whose position is new: what the agent gets for it, if anything. */
     @Nullable
     Payload payloadOf(SourceLetter letter, long nowMicros) {
+        if (before != null && ingest.declaration().onlyAfterJump()) {
+            // The notice with which a new spool begins.
+            matcher().spoolIsNew();
+        }
         Sighting sighting = letter.sighting();
         if (sighting == null || sighting.sort() == Sighting.Sort.PLAIN) {
             return letter.payload();
         }
+        return switch (matcher().judge(sighting, letter.micros(), nowMicros)) {
+            case NEW -> letter.payload();
+            case LEFT_OUT -> null;
+            case DOUBTFUL -> gap(ingest.source(), TailMatcher.CAUSE);
+        };
+    }
+
+    private TailMatcher matcher() {
         if (matcher == null) {
             matcher = new TailMatcher(
                     Objects.requireNonNullElse(before, EventTail.NONE),
                     host(),
                     ingest.declaration().epoch().boot());
         }
-        return switch (matcher.judge(sighting, letter.micros(), nowMicros)) {
-            case NEW -> letter.payload();
-            case LEFT_OUT -> null;
-            case DOUBTFUL -> gap(ingest.source(), TailMatcher.CAUSE);
-        };
+        return matcher;
     }
 
     @Nullable
