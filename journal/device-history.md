@@ -18,6 +18,9 @@ The first version gave the outcomes to the new host's depot after the assignment
 
 It also waited only for depots that a home had heard from, and judged by the same list a moment later. Seed 29 of `--sources` refused an assignment in a cluster that had only just formed. It now waits for all.
 
+A removal at first needed its depot's word too. `agent-parked-on-removed-host` then could not remove a host while only the line between two leaders was cut.
+So the roster waits half a second. The command has asked the depot itself, about the spool and about holds on the region that the roster lacks.
+
 ## Spools
 
 | Option | Verdict |

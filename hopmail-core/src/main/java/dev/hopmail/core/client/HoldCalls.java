@@ -176,7 +176,7 @@ final class HoldCalls {
             refreshing = true;
             var _ = calls.topology().whenComplete((_, _) -> refreshing = false);
         }
-        env.schedule(POLL_NANOS, () -> poll(waitNanos, finished));
+        calls.sleep(POLL_NANOS, () -> poll(waitNanos, finished));
     }
 
     private void ask(int group) {

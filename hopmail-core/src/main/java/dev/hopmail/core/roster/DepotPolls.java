@@ -23,6 +23,9 @@ final class DepotPolls {
     /** After this an order is tried without the silent depots, which leaves time to hand over what the others know. */
     private static final long PATIENCE_NANOS = 6_000_000_000L;
 
+    /** A removal goes on without a silent depot. Its giver has just asked that itself, and a spool's agents hear of a gap. */
+    private static final long REMOVAL_NANOS = 500_000_000;
+
     private final GroupContext<?> context;
     private final List<DepotPoll> open = new ArrayList<>();
 
@@ -91,7 +94,9 @@ final class DepotPolls {
      */
     boolean pursue(RosterState state, Request change, DepotPoll poll) {
         boolean heard = poll.pursue();
-        if (!(change instanceof RosterRequest.AssignDevices assign)) {
+        if (change instanceof RosterRequest.RemoveHosts) {
+            return heard || context.env().nanos() - poll.beganNanos > REMOVAL_NANOS;
+        } else if (!(change instanceof RosterRequest.AssignDevices assign)) {
             return heard;
         } else if (poll.handOver == null && (heard || context.env().nanos() - poll.beganNanos > PATIENCE_NANOS)) {
             poll.handOver = handOver(state, assign, poll);

@@ -101,9 +101,6 @@ final class DeviceGuards {
     void requireFreeToLeave(ClusterMap.Host host) {
         if (poll.spoolOf(host.name()) != DeviceMask.NONE) {
             throw conflict("events still wait in the spool of " + host.name() + waitOrStop(host.name()));
-        } else if (!poll.heardAny(DepotPoll.depotsOf(host))) {
-            throw conflict("depot " + host.depot() + " does not answer, and may know of a hold on " + host.name()
-                    + " or of events in its spool; see: hopmail status");
         }
         regionalHoldsAt(host).findFirst().ifPresent(hold -> {
             throw conflict(

@@ -344,8 +344,27 @@ public final class Operator {
 
     /** Removes hosts that have been drained. */
     public void removeHosts(List<String> hosts) {
-        prepare(() -> requireDrained(hosts));
+        prepare(() -> {
+            requireDrained(hosts);
+            requireRosterHasRegionsHolds(hosts);
+        });
         ask(new RosterRequest.RemoveHosts(hosts));
+    }
+
+    /** The roster may be cut off from a depot that this client reaches. */
+    private void requireRosterHasRegionsHolds(List<String> hosts) {
+        Topology topology = await(client.topology());
+        for (HoldStatus status : holds().holds()) {
+            HoldScope scope = status.hold().scope();
+            if (!status.rosterHasIt()
+                    && !scope.region().isEmpty()
+                    && hosts.stream()
+                            .anyMatch(host -> topology.regionOfHost(host).equals(scope.region()))) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "the roster has yet to hear of " + status.hold().label() + "; see: hopmail hold list");
+            }
+        }
     }
 
     private void requireDrained(List<String> hosts) {
