@@ -102,3 +102,14 @@ An agent retires, and its depot buries it. Take two backups of every server.
 The folders can be the same, and the second may be the only backup there is. So `--accept-loss` has to pass both, and the home then has the agent as alive.
 Without that option both are refused. A home that goes back while the depot does not is refused even with it, since restoring every server remains.
 `RestoredHomeTest` has the expected failure.
+
+## Why four cases have no fix
+
+Each row has two runs that every running machine sees alike, and that need different answers. Waiting does not help, since nobody is left who could end the wait.
+
+| Case | One run | The other |
+|---|---|---|
+| An old fork is missed | Two long logs are equal | They differ in one old entry. To part every such pair, a summary must be as large as the log |
+| A restore leaves servers serving | The old servers are off | They serve behind a cut. The restore hears the same silence, and they see the same frames as with no restore |
+| Every machine goes back | Power is cut at one moment | All disks go back to images of that moment |
+| A name is created twice | Power is cut before a depot is added | The home and the roster go back to then, and the depot is silent. No running machine has a bit that names it |
