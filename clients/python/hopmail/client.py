@@ -140,11 +140,13 @@ class Client:
             "POST", "/v1/holds", encode(body), {"Idempotency-Key": uuid.uuid4().hex}, wait=HOLD_WAIT_SECONDS))
 
     def holds(self) -> list[Hold]:
-        """Every hold. Unless the roster and every depot answer, it raises `IncompleteHolds`, which has those that were found."""
+        """Every hold. If the roster or a depot is silent, it raises `IncompleteHolds` with those that it found."""
         answer = self._transport.call("GET", "/v1/holds")
         holds = [hold_of(status) for status in answer["holds"]]
         if not answer.get("complete", True):
-            raise IncompleteHolds(holds)
+            error = IncompleteHolds("timeout", "the roster or a depot did not answer, so holds may be missing")
+            error.holds = holds
+            raise error
         return holds
 
     def release_hold(self, id: str) -> list[int]:

@@ -28,11 +28,9 @@ class Hold:
 
 
 class IncompleteHolds(HopmailError):
-    """The roster or a depot did not answer. Other holds than these `holds` may be in force, and one of these may be released."""
+    """The roster or a depot did not answer. Others than these `holds` may be in force, and these may be released."""
 
-    def __init__(self, holds: list[Hold]) -> None:
-        super().__init__("timeout", "the roster or a depot did not answer, so there may be holds that are not listed")
-        self.holds = holds
+    holds: list[Hold]
 
 
 def hold_of(status: Json) -> Hold:

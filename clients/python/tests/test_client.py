@@ -21,8 +21,8 @@ from decimal import Decimal
 from pathlib import Path
 from unittest import mock
 
-from hopmail import (Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, PartlySent, Receipt, Record, Sender,
-                     Unsettled)
+from hopmail import (Client, DeadLetters, FeedBreak, Filter, HopmailError, IncompleteHolds, Message, PartlySent,
+                     Receipt, Record, Sender, Unsettled)
 from hopmail.revoked import RevokedServers
 from hopmail.transport import Transport
 
@@ -193,6 +193,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.holds(), [hold])
         self.assertEqual(self.client.release_hold(hold.id), [3])
         self.assertEqual((self.requests[-1].command, self.requests[-1].path), ("DELETE", "/v1/holds/h-1"))
+
+    def test_an_incomplete_list_of_holds_is_never_taken_for_an_empty_one(self):
+        self.answers = [(200, {"holds": [], "complete": False})]
+
+        with self.assertRaises(IncompleteHolds) as raised:
+            self.client.holds()
+
+        self.assertEqual(pickle.loads(pickle.dumps(raised.exception)).holds, [])
 
     def test_the_release_of_a_restores_stop_keeps_its_era_when_it_is_repeated(self):
         self.answers = [(200, {"era": 7}), HANG_UP, (200, {"depotsUnconfirmed": []})]
