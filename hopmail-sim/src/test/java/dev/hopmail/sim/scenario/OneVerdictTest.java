@@ -116,6 +116,18 @@ class OneVerdictTest extends HeldGrid {
     }
 
     @Test
+    void aHoldRefusesThoseInLineAtOnce() {
+        waitInConnector();
+        createAndTell("other", turn -> turn.effect(operate("tie", "close")));
+        grid.runSeconds(1);
+
+        String id = hold(TIE).hold().id();
+        grid.runSeconds(1);
+
+        assertThat(grid.outcomes).singleElement().satisfies(end -> assertStopped(end, id));
+    }
+
+    @Test
     void anotherDeviceDoesNotWait() {
         waitInConnector();
 
