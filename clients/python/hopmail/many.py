@@ -7,7 +7,7 @@ import abc
 import collections
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from .errors import HopmailError
 from .lane import Lane, has_ended
@@ -29,7 +29,8 @@ class _Job(abc.ABC):
     def __init__(self, transport: Transport, fields: Json, headers: dict[str, str]) -> None:
         self._transport = transport
         self._fields = fields
-        self._headers = headers
+        # A server otherwise waits for its slowest lane, and the others' answers could come too late.
+        self._headers = headers | {"Prefer": f"wait={max(1, int(transport.timeout / 3))}"}
         self._failures: dict[Lane, HopmailError] = {}
         self._deadlines: dict[Lane, float] = {}
         self._due: collections.deque[Lane] = collections.deque()
@@ -54,12 +55,13 @@ class _Job(abc.ABC):
     def _explain(self, lane: Lane, error: HopmailError) -> HopmailError:
         return error
 
-    def run(self, lanes: Iterable[Lane]) -> dict[Lane, HopmailError]:
-        """Gives the lanes that failed. One that is refused for now waits until all others have had their turn."""
+    def run(self, lanes: Iterable[Lane], meanwhile: Callable[[], None] = lambda: None) -> dict[Lane, HopmailError]:
+        """Gives the lanes that failed. One that is refused for now waits for all others, and for `meanwhile`."""
         self._due.extend(lanes)
         pause = FIRST_PAUSE_SECONDS
         while self._due or self._refused:
             if not self._due:
+                meanwhile()
                 time.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
                 self._due, self._refused = collections.deque(self._refused), []
@@ -104,17 +106,22 @@ class _Job(abc.ABC):
 
     def _one_by_one(self, lanes: collections.deque[Lane], error: HopmailError) -> None:
         """One bad message may have had the whole request refused, and a server of 0.6.0 lacks the route."""
-        while lanes and error.code not in UNREACHABLE:
-            lane = lanes.popleft()
-            try:
-                self._alone(lane)
-            except HopmailError as own:
-                error = self._failures[lane] = own
         if error.code in UNREACHABLE:
             for lane in *lanes, *self._due, *self._refused:
                 self._fail(lane, error.code, error.detail)
             self._due.clear()
             self._refused.clear()
+            return
+        while lanes:
+            lane = lanes.popleft()
+            try:
+                self._alone(lane)
+            except HopmailError as own:
+                self._failures[lane] = own
+                if own.code in UNREACHABLE:
+                    # One request for the rest shows whether that was only this lane's trouble.
+                    self._due.extend(lanes)
+                    return
 
     def _fail(self, lane: Lane, code: str, detail: str, problem: Json | None = None) -> None:
         self._failures[lane] = self._explain(lane, HopmailError(code, detail, problem))
@@ -176,8 +183,8 @@ class Closing(_Job):
     def __init__(self, transport: Transport) -> None:
         super().__init__(transport, {}, {})
 
-    def run(self, lanes: Iterable[Lane]) -> dict[Lane, HopmailError]:
-        return {lane: error for lane, error in super().run(lanes).items() if not has_ended(error)}
+    def run(self, lanes: Iterable[Lane], meanwhile: Callable[[], None] = lambda: None) -> dict[Lane, HopmailError]:
+        return {lane: error for lane, error in super().run(lanes, meanwhile).items() if not has_ended(error)}
 
     def _entry(self, lane: Lane) -> tuple[bytes, int]:
         return encode({"id": lane.id}), 0

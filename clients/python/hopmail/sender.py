@@ -106,11 +106,22 @@ class Sender(ProcessBound):
         return [receipt for receipt in receipts if receipt]
 
     def _send_each(self, messages: dict[Lane, list[bytes]], headers: dict[str, str]) -> dict[Lane, HopmailError]:
-        failures = Opening(self._transport, self._name, self._opening_key).run(lane for lane in messages if not lane.id)
+        waiting = dict(messages)
+        failures: dict[Lane, HopmailError] = {}
+
+        def send_in_open_lanes() -> None:
+            failures.update(self._post_each({lane: waiting.pop(lane) for lane in list(waiting) if lane.id}, headers))
+
+        opening = Opening(self._transport, self._name, self._opening_key)
+        unopened = opening.run([lane for lane in messages if not lane.id], meanwhile=send_in_open_lanes)
+        send_in_open_lanes()
+        return unopened | failures
+
+    def _post_each(self, messages: dict[Lane, list[bytes]], headers: dict[str, str]) -> dict[Lane, HopmailError]:
+        failures: dict[Lane, HopmailError] = {}
         for lane, encoded in messages.items():
             try:
-                if lane not in failures:
-                    lane.accept(encoded, headers)
+                lane.accept(encoded, headers)
             except HopmailError as refusal:
                 failures[lane] = refusal
         accepted = [lane for lane in messages if lane not in failures]

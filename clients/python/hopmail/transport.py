@@ -16,6 +16,7 @@ from .errors import HopmailError
 from .messages import Json, decode
 from .pool import Pool
 from .revoked import RevokedServers, generation_of
+from .watched import WatchedSocket
 
 CONNECT_SECONDS = 3.0
 # A server waits 15 s for the cluster, and then says so.
@@ -24,6 +25,8 @@ ANSWER_SECONDS = 18.0
 UNTRUSTED_IN_A_ROW = 8
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 1.0
+# A server refuses a longer request, and may hang up before it has all been written.
+BODY_BYTES = 8 << 20
 CREDENTIALS = ("ca.pem", "cert.pem", "key.pem")
 ADDRESS = re.compile(r"(?:https://)?(?:([A-Za-z0-9._-]+)|\[([0-9A-Fa-f:.]+)]):([0-9]{1,5})/?")
 
@@ -69,6 +72,7 @@ class Transport:
     def _load(self) -> ssl.SSLContext:
         tls = ssl.create_default_context(cafile=self._credentials / "ca.pem")
         tls.load_cert_chain(self._credentials / "cert.pem", self._credentials / "key.pem")
+        tls.sslsocket_class = WatchedSocket
         return tls
 
     def _tls(self) -> ssl.SSLContext:
@@ -117,6 +121,10 @@ class Transport:
     def exchange(self, method: str, path: str, body: bytes | None, headers: Mapping[str, str] | None,
                  wait: float = 0, repeats: Callable[[Json], bool] = may_pass) -> tuple[Json, bool]:
         """As `call`, and also says whether an earlier attempt may have taken effect."""
+        if body and len(body) > BODY_BYTES:
+            detail = f"a request of {len(body)} bytes is over the limit of {BODY_BYTES}"
+            raise HopmailError("too-large", detail, {"status": 413, "code": "too-large", "detail": detail,
+                                                     "outcome": "not-saved", "retry": False})
         deadline = time.monotonic() + self.timeout + wait
         pause = FIRST_PAUSE_SECONDS
         in_doubt = False
@@ -131,11 +139,11 @@ class Transport:
             sent = False
             try:
                 if connection.sock is None:
-                    connection.timeout = min(CONNECT_SECONDS, left)
+                    connection.timeout = min(CONNECT_SECONDS, left, self.timeout / min(2, len(self._servers)))
                     connection.connect()
-                assert connection.sock is not None
+                assert isinstance(connection.sock, WatchedSocket)
                 self._require_unrevoked(connection)
-                connection.sock.settimeout(min(ANSWER_SECONDS + wait, left))
+                connection.sock.watch(min(ANSWER_SECONDS + wait, left), wait)
                 sent = True
                 connection.request(method, path, body, {"Content-Type": "application/json", **(headers or {})})
                 status, answer = self._read(connection.getresponse())

@@ -96,8 +96,6 @@ public final class TestCluster {
     private long retryDue;
     private long skippedMicros;
 
-    private record Ambush(String agent, Observer.HopStep step, SimCluster.Party party) {}
-
     private TestCluster(Builder builder) {
         world = new World(builder.seed);
         pausesAllowed = builder.pausesAllowed;
@@ -364,8 +362,11 @@ public final class TestCluster {
         crashMidHop(agent, Observer.HopStep.COMMITTED, SimCluster.Party.TARGET_HOST);
     }
 
-    /** Arranges to kill that party when a hop of the agent next reaches that step. It stays down. */
+    /** Arranges to kill that party when the agent's next hop reaches that step. It stays down. The test fails if that hop ends without the crash. */
     public void crashMidHop(String agent, Observer.HopStep step, SimCluster.Party party) {
+        if (ambush != null && !ambush.struck()) {
+            throw ambush.missed();
+        }
         ambush = new Ambush(agent, step, party);
     }
 
@@ -411,6 +412,20 @@ public final class TestCluster {
      * under way, or for ten seconds if that never happens.
      */
     public void settle() {
+        runUntilQuiet();
+        Ambush set = ambush;
+        if (set != null && set.wasPassed()) {
+            // A home is told some time after the hop.
+            world.runUntil(set::struck, SETTLE_LIMIT_NANOS);
+            if (!set.struck()) {
+                ambush = null;
+                throw set.missed();
+            }
+            runUntilQuiet();
+        }
+    }
+
+    private void runUntilQuiet() {
         long limit = world.now() + SETTLE_LIMIT_NANOS;
         lastActivity = world.now();
         while (world.now() < limit
@@ -436,10 +451,8 @@ public final class TestCluster {
         @Override
         public void hopReached(HopStep step, Hop hop) {
             lastActivity = world.now();
-            Ambush set = ambush;
-            if (set != null && set.agent.equals(hop.agent()) && set.step == step) {
-                ambush = null;
-                cluster.partyTo(hop, set.party).ifPresent(SimMachine::kill);
+            if (ambush != null) {
+                ambush.hopReached(step, hop, cluster);
             }
         }
 
@@ -451,6 +464,7 @@ public final class TestCluster {
 
     /** Describes a cluster that differs from the usual one. */
     public static final class Builder {
+        private final Map<String, Class<?>> classes = new HashMap<>();
         private final Map<String, Supplier<? extends Agent>> agents = new HashMap<>();
         private final Map<String, Connector> connectors = new HashMap<>();
         private final Map<String, String> regions = new HashMap<>();
@@ -466,6 +480,11 @@ public final class TestCluster {
         @SafeVarargs
         public final Builder agents(Class<? extends Agent>... types) {
             for (Class<? extends Agent> type : types) {
+                Class<?> clash = classes.put(type.getSimpleName(), type);
+                if (clash != null && !clash.equals(type)) {
+                    throw new IllegalArgumentException(clash.getName() + " and " + type.getName()
+                            + " would both be the type " + type.getSimpleName() + "; rename one");
+                }
                 agents.put(type.getSimpleName(), constructorOf(type));
             }
             return this;

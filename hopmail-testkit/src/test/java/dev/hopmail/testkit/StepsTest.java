@@ -36,14 +36,19 @@ class StepsTest {
     record Ping(int number) {}
 
     /** Steps may be inherited. */
-    public abstract static class Logging implements Agent {
+    public abstract static class Logging<P> implements Agent {
+        @Step
+        void listed(Turn turn, Answer answer, List<P> context) {
+            turn.emit("log", context.toString());
+        }
+
         @Step
         void heard(Turn turn, Answer answer) {
             turn.emit("log", answer.status() + (answer.is(Integer.class) ? " " + answer.as(Integer.class) : ""));
         }
     }
 
-    public static final class Asker extends Logging {
+    public static final class Asker extends Logging<Ping> {
         @Override
         public void onMessage(Turn turn, Message message) {
             Effect open = Effect.at("host-1", "rtu", "s1", false);
@@ -67,6 +72,7 @@ class StepsTest {
                             .hasMessageContaining("over the limit");
                     wait.then("recalled", new byte[1]);
                 }
+                case "generic" -> ping(turn, 1).then("listed", List.of(new Ping(4)));
                 case "long kind" ->
                     turn.ask("peer", new Payload("k".repeat(Limits.NAME_CHARS), new byte[0]), LIMIT)
                             .then("heard");
@@ -287,6 +293,14 @@ class StepsTest {
         cluster.settle();
 
         assertThat(log(cluster)).hasSize(301).endsWith(heard);
+    }
+
+    @Test
+    void anInheritedStepGetsItsContextAsItsAgentDeclaresIt() {
+        TestCluster cluster = start(builder());
+        cluster.send("asker", "generic");
+
+        assertThat(log(cluster)).containsExactly("[Ping[number=4]]");
     }
 
     @Test

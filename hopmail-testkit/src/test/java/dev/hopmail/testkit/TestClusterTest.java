@@ -13,6 +13,8 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.sim.cluster.SimCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -94,6 +96,23 @@ class TestClusterTest {
         assertThat(cluster.isUp("host-5")).isFalse();
         assertThat(cluster.inspect("a").trail().getLast().cause()).isEqualTo(Arrival.Cause.DIVERTED);
         assertThat(cluster.get("a", TOTAL)).contains(2);
+    }
+
+    @Test
+    void aHopThatPassesItsCrashFailsTheTest() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.crashMidHop("a", Observer.HopStep.PARCEL_COMMITTED, SimCluster.Party.TARGET_HOST);
+
+        assertThatThrownBy(() -> cluster.send("a", new Go("host-2"))).hasMessageContaining("killed nothing");
+    }
+
+    @Test
+    void aCrashBeforeTheHomeIsToldHasHappenedWhenTheHopHasSettled() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.crashMidHop("a", Observer.HopStep.BEFORE_HOME_TOLD, SimCluster.Party.TARGET_HOST);
+        cluster.send("a", new Go("host-5"));
+
+        assertThat(cluster.isUp("host-5")).isFalse();
     }
 
     @Test

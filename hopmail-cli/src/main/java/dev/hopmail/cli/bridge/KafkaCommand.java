@@ -2,9 +2,9 @@ package dev.hopmail.cli.bridge;
 
 import dev.hopmail.bridges.KafkaBridge;
 import dev.hopmail.client.IsoTime;
+import dev.hopmail.runtime.files.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -84,7 +84,7 @@ final class KafkaCommand implements Callable<Integer> {
     private Map<String, String> properties() throws IOException {
         Properties properties = new UniqueProperties();
         if (config != null) {
-            properties.load(new StringReader(Files.readString(config).replaceFirst("^\\uFEFF", "")));
+            properties.load(new StringReader(TextFiles.read(config)));
         }
         return properties.stringPropertyNames().stream()
                 .collect(Collectors.toMap(name -> name, properties::getProperty));

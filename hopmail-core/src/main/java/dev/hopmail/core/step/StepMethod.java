@@ -6,11 +6,13 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Step;
 import dev.hopmail.api.Turn;
+import dev.hopmail.api.json.Kinds;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +38,9 @@ public final class StepMethod {
     private final @Nullable StateKey<Object> context;
 
     @SuppressWarnings("unchecked")
-    private StepMethod(Method method) {
+    private StepMethod(Class<?> agent, Method method) {
         this.method = method;
-        Type[] types = method.getGenericParameterTypes();
+        Type[] types = typesOf(agent, method);
         takesList = types.length > 1
                 && types[1] instanceof ParameterizedType list
                 && list.getRawType().equals(List.class)
@@ -53,7 +56,7 @@ public final class StepMethod {
             throw new IllegalArgumentException("the name of " + this + " is over " + Limits.STEP_CHARS + " characters");
         }
         if (types.length == 3) {
-            Class<?> declared = method.getParameterTypes()[2];
+            Class<?> declared = parametersOf(agent, method).get(2);
             Class<?> boxed = MethodType.methodType(declared).wrap().returnType();
             context = new StateKey<>("context", (Class<Object>) boxed, declared.isPrimitive() ? boxed : types[2]);
         } else {
@@ -62,9 +65,43 @@ public final class StepMethod {
         method.setAccessible(true);
     }
 
+    /** Throws unless a host could run that method as a step of that class. It runs none of the class's code. */
+    public static void check(Class<?> agent, Method method) {
+        var _ = new StepMethod(agent, method);
+    }
+
+    /** Where that class's steps may be declared. A step hides those of its name in later ones. */
+    public static List<Class<?>> ownersOf(Class<?> agent) {
+        List<Class<?>> owners = new ArrayList<>();
+        for (Class<?> owner = agent; owner != null; owner = owner.getSuperclass()) {
+            owners.add(owner);
+        }
+        for (int i = 0; i < owners.size(); i++) {
+            owners.addAll(List.of(owners.get(i).getInterfaces()));
+        }
+        // Each at its last place, which is behind all that extend it.
+        return owners.reversed().stream().distinct().toList().reversed();
+    }
+
+    /** The classes of a step's parameters, with the type arguments that the agent's class gives. */
+    public static List<Class<?>> parametersOf(Class<?> agent, Method method) {
+        Type[] types = typesOf(agent, method);
+        return IntStream.range(0, types.length)
+                .<Class<?>>mapToObj(i -> types[i] instanceof Class<?> || types[i] instanceof ParameterizedType
+                        ? Kinds.erase(types[i])
+                        : method.getParameterTypes()[i])
+                .toList();
+    }
+
+    private static Type[] typesOf(Class<?> agent, Method method) {
+        return Stream.of(method.getGenericParameterTypes())
+                .map(new BoundTypes(agent)::resolve)
+                .toArray(Type[]::new);
+    }
+
     private static StepMethod declared(Class<?> type, String name) {
         Set<String> others = new TreeSet<>();
-        for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+        for (Class<?> owner : ownersOf(type)) {
             Map<String, List<Method>> steps = Stream.of(owner.getDeclaredMethods())
                     .filter(method -> method.isAnnotationPresent(Step.class) && !method.isBridge())
                     .collect(Collectors.groupingBy(Method::getName));
@@ -73,7 +110,7 @@ public final class StepMethod {
                 throw new IllegalArgumentException("the step " + owner.getSimpleName() + "." + name
                         + " is declared twice; give each step a name of its own");
             } else if (named.size() == 1) {
-                return new StepMethod(named.getFirst());
+                return new StepMethod(type, named.getFirst());
             }
             others.addAll(steps.keySet());
         }

@@ -23,13 +23,18 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request, with a client that acts as its caller. */
 public record Call(Context context, Door door, Identity caller, ClientNode client, Allowance.Share share) {
+    private static final Pattern PREFERRED_WAIT = Pattern.compile("(?i)\\bwait\\s*=\\s*([0-9]{1,9})\\b");
+
     String agent() {
         return Limits.checkName("an agent's", context.pathParam("agent"));
     }
@@ -178,6 +183,12 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
         return idempotencyKey().isEmpty()
                 ? ThreadLocalRandom.current().nextLong()
                 : EntityTags.digest(describe(request));
+    }
+
+    /** How long its caller will wait, as {@code Prefer: wait=SECONDS} says. RFC 7240 has a server ignore what it cannot read. */
+    OptionalLong waitSeconds() {
+        Matcher wait = PREFERRED_WAIT.matcher(Objects.requireNonNullElse(context.header("Prefer"), ""));
+        return wait.find() ? OptionalLong.of(Long.parseLong(wait.group(1))) : OptionalLong.empty();
     }
 
     /** What tells two equal requests apart, or empty. */

@@ -1,12 +1,15 @@
 package dev.hopmail.gateway.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
 import io.javalin.http.HandlerType;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +91,12 @@ final class ManyLanesRoutes {
                         .exceptionally(failure -> new Result(
                                 null, explain.apply(HttpProblem.from(failure)).members(null))))
                 .toList();
+        call.waitSeconds().ifPresent(seconds -> {
+            HttpProblem late = HttpProblem.from(
+                    new HopmailException(Problem.TIMEOUT, "this lane had no answer within " + seconds + " s"));
+            Result unfinished = new Result(null, explain.apply(late).members(null));
+            results.forEach(result -> result.completeOnTimeout(unfinished, seconds, TimeUnit.SECONDS));
+        });
         call.answer(
                 Map.of("results", results.stream().map(CompletableFuture::join).toList()));
     }

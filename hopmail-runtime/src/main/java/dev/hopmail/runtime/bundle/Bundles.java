@@ -93,7 +93,7 @@ public final class Bundles {
     /** {@code check} is given the jar's steps, and may refuse it first. */
     Uploaded upload(Path jar, String name, boolean dropTypes, Consumer<List<DeclaredStep>> check) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
-        List<DeclaredStep> steps = DeclaredStep.allIn(jar, types);
+        List<DeclaredStep> steps = DeclaredStep.checkedIn(jar, types);
         ApiUse newest = ApiUse.newestIn(jar);
         List<ReplacedCall> replaced = ReplacedCall.allIn(jar);
         String sha256 = Jars.sha256(jar);

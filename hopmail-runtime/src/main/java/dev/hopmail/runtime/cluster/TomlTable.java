@@ -1,8 +1,7 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.runtime.files.TextFiles;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -38,11 +37,7 @@ public final class TomlTable {
     }
 
     static TomlTable read(Path file) throws IOException {
-        try {
-            return parse(file, Files.readString(file));
-        } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException(file + " is not UTF-8 text; save it as UTF-8", e);
-        }
+        return parse(file, TextFiles.read(file));
     }
 
     /** Parses text, naming it after {@code file} in complaints. */

@@ -4,6 +4,7 @@ import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -75,6 +76,9 @@ final class Pem {
     private static String read(Path file) {
         try {
             return Files.readString(file);
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(
+                    file + " is not PEM text in UTF-8; it may be DER or UTF-16. Export it as Base-64 text", e);
         } catch (NoSuchFileException e) {
             throw new IllegalArgumentException(
                     file + " is missing: name a credentials folder that this cluster issued", e);

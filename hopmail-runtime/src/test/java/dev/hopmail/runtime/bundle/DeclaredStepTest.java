@@ -9,6 +9,7 @@ import dev.hopmail.api.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,14 +37,38 @@ final class DeclaredStepTest {
         void measured(Turn turn, Answer answer, int tries) {}
     }
 
+    public interface Planning<P> {
+        @Step
+        default void planned(Turn turn, Answer answer, P plan) {}
+    }
+
+    public static final class Planner extends Sample implements Planning<Instant> {}
+
+    public static final class Malformed extends Sample {
+        @Step
+        void measured(Answer answer) {}
+    }
+
     private List<DeclaredStep> stepsOf(String type) throws IOException {
         byte[] jar = Jars.ofClasses(DeclaredStepTest.class, Sample.class);
-        return DeclaredStep.allIn(Files.write(folder.resolve("app.jar"), jar), List.of(type));
+        return DeclaredStep.checkedIn(Files.write(folder.resolve("app.jar"), jar), List.of(type));
     }
 
     @Test
     void aStepHidesAnInheritedOneOfItsName() throws IOException {
-        assertThat(stepsOf("Hiding")).containsExactly(new DeclaredStep("Hiding", "answered", "Turn, Answer, int"));
+        assertThat(stepsOf("Hiding")).map(DeclaredStep::toString).containsExactly("Hiding.answered(Turn, Answer, int)");
+    }
+
+    @Test
+    void aStepOfAnInterfaceHasTheTypeThatItsAgentGives() throws IOException {
+        assertThat(stepsOf("Planner"))
+                .map(DeclaredStep::toString)
+                .containsExactly("Planner.planned(Turn, Answer, java.time.Instant)");
+    }
+
+    @Test
+    void aStepThatNoHostCouldRunIsRefused() {
+        assertThatThrownBy(() -> stepsOf("Malformed")).hasMessageContaining("must take a Turn");
     }
 
     @Test
