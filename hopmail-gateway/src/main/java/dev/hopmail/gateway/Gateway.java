@@ -1,6 +1,7 @@
 package dev.hopmail.gateway;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.node.Right;
 import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.gateway.access.CertificateDoor;
@@ -23,6 +24,7 @@ import io.javalin.http.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +49,15 @@ public final class Gateway implements AutoCloseable {
         this.verdicts = verdicts;
         String server = network.credentials().identity().name();
         SignOnDesk signOn = new SignOnDesk(network::policy, network.credentials());
+        watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
         door = new CertificateDoor(
                 network::isRevoked,
                 network::disowns,
                 signOn::bearerOf,
                 network::policy,
+                // Denials that wait together share one call.
+                new Fresh<>(Duration.ZERO, System::nanoTime, this::rosterPolicy),
                 Hopmail.clients(network, seeds, CALL_TIMEOUT));
-        watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
         members = new Fresh<>(
                 MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server, network.credentials()));
         metrics = new Metrics(members);
@@ -84,6 +88,13 @@ public final class Gateway implements AutoCloseable {
     public static Gateway start(
             Network network, String address, List<String> seeds, Supplier<Watchdog.@Nullable Verdict> verdicts) {
         return new Gateway(network, address, seeds, verdicts);
+    }
+
+    private Optional<Policy> rosterPolicy() {
+        return watcher.confirmedTopology()
+                .thenApply(topology -> Optional.of(topology.map().rules()))
+                .exceptionally(_ -> Optional.empty())
+                .join();
     }
 
     public int port() {

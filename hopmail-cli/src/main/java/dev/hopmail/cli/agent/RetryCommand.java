@@ -88,12 +88,20 @@ public final class RetryCommand extends ClientCommand {
 
     private void retryMany(ClientNode client) {
         List<Retries.Retried> retried = new ArrayList<>();
-        for (String after = ""; after != null; ) {
-            Retries.Page page = Retries.run(client, new Retries.Filter(prefix, type, host, error), after);
-            retried.addAll(page.agents());
-            after = page.next();
+        String unlisted = "";
+        try {
+            for (String after = ""; after != null; ) {
+                Retries.Page page = Retries.run(client, new Retries.Filter(prefix, type, host, error), after);
+                retried.addAll(page.agents());
+                after = page.next();
+            }
+        } catch (HopmailException e) {
+            if (retried.isEmpty()) {
+                throw e;
+            }
+            unlisted = String.valueOf(e.getMessage());
         }
-        List<Retries.Retried> rest = retried.stream()
+        List<Retries.Retried> rest = Retries.unlessAllDenied(retried).stream()
                 .filter(each -> each.outcome() != Retries.Outcome.PASSED)
                 .toList();
         output.print(retried, () -> {
@@ -110,7 +118,9 @@ public final class RetryCommand extends ClientCommand {
                 table.print(output.out());
             }
         });
-        if (!rest.isEmpty()) {
+        if (!unlisted.isEmpty()) {
+            throw new HopmailException(Problem.CONFLICT, "only those were retried, since then: " + unlisted);
+        } else if (!rest.isEmpty()) {
             throw new HopmailException(
                     Problem.CONFLICT, rest.size() + " did not pass; list them with: hopmail agents --phase paused");
         }

@@ -75,7 +75,7 @@ public final class AuthCommand {
                                     : TrustedAuthorities.in(authority).text())
                     .checked();
             // A slip would otherwise sign everyone out.
-            var _ = new Provider(settings);
+            new Provider(settings).checkUsable();
             operator.changePolicy(new RosterRequest.SetSignOn(settings));
             output.print(
                     Map.of("signOn", settings),

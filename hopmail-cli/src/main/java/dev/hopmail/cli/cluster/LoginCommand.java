@@ -2,6 +2,8 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.gateway.signon.Login;
@@ -9,6 +11,7 @@ import dev.hopmail.gateway.signon.Provider;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.runtime.tls.TrustedAuthorities;
 import java.io.IOException;
@@ -70,17 +73,26 @@ public final class LoginCommand implements Callable<Integer> {
                 servers, TrustedAuthorities.in(authority == null ? own.resolve(Credentials.CA_FILE) : authority))) {
             login.certify(token(login), own);
         }
+        String advice = "";
         try (ClientNode client = Hopmail.connect(servers, own)) {
             here.write(new ClusterFile(
-                    client.topology().join().map(),
+                    Operator.await(client.topology()).map(),
                     Map.of(),
                     seeds.isEmpty() ? here.read().lastingSeeds() : servers));
+        } catch (HopmailException e) {
+            if (!seeds.isEmpty()) {
+                here.write(ClusterFile.ofSeeds(Credentials.load(own).cluster(), servers));
+            }
+            if (e.problem() != Problem.DENIED) {
+                throw e;
+            }
+            advice = " But " + e.getMessage();
         }
         Credentials credentials = Credentials.load(own);
         String name = credentials.identity().name();
         output.print(
                 Map.of("name", name, "until", credentials.expiry().toString(), "folder", own.toString()),
-                "Signed on as " + name + ", until " + credentials.expiry() + ".");
+                "Signed on as " + name + ", until " + credentials.expiry() + "." + advice);
         return 0;
     }
 

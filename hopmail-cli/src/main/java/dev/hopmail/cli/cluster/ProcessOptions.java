@@ -11,8 +11,6 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.ProcessHooks;
 import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.runtime.tls.OwnRenewal;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,11 +71,7 @@ final class ProcessOptions {
             throw new IllegalArgumentException("there are no credentials for " + kind + " " + name + " in " + path
                     + "; check the name and --dir, or use \"hopmail join\"");
         }
-        try {
-            OwnRenewal.finishInterrupted(path);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        OwnRenewal.finishInterrupted(path);
         Credentials own = Credentials.load(path);
         if (!own.identity().equals(new Identity(role, name))) {
             throw new IllegalArgumentException("the credentials in " + path + " are those of "

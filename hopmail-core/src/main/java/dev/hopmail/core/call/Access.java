@@ -41,6 +41,12 @@ public final class Access {
         return new Access(caller, policy, _ -> "").decide(new Need.Anywhere(right));
     }
 
+    /** Whether it may read every agent. */
+    public static boolean readsAll(Identity caller, Policy policy) {
+        return caller.has(Right.READ)
+                || new Access(caller, policy, _ -> "").decide(Need.everywhere(Right.READ)) == null;
+    }
+
     private ServerAnswer.@Nullable Refused decide(Need need) {
         if (policy.endedSessionOf(caller)) {
             return new ServerAnswer.Refused(Problem.DENIED, Identity.SESSION_ENDED);

@@ -29,6 +29,24 @@ public record DepotStatus(
         Map<String, Long> flows,
         List<Alert> alerts,
         @Since(HeldCommand.LEVEL) List<HeldCommand> heldCommands) {
+    DepotStatus with(List<Alert> others) {
+        return new DepotStatus(
+                hosts,
+                mailbox,
+                outbox,
+                backlog,
+                effects,
+                lanes,
+                pointers,
+                parcels,
+                returnsDue,
+                legs,
+                latency,
+                flows,
+                others,
+                heldCommands);
+    }
+
     /**
      * A command that some process of that host was given, and has not answered for. The host may be of any district.
      *

@@ -92,6 +92,11 @@ public sealed interface ServerAnswer extends Answer {
                 @Nullable DepotStatus depot) {
             this(group, server, leading, log, counters, agents, depot, null, "", List.of(), List.of());
         }
+
+        MemberStatus with(DepotStatus other) {
+            return new MemberStatus(
+                    group, server, leading, log, counters, agents, other, roster, passedOver, awaited, alerts);
+        }
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -197,7 +198,7 @@ final class Attempt {
             case null, default ->
                 request instanceof AgentRequest.Create
                         ? problem == Problem.OVERLOADED || problem == Problem.DENIED
-                        : problem == Problem.DENIED && request.right().leastRole() == Identity.Role.ADMIN;
+                        : problem == Problem.DENIED && !onlyReads() && request.right() != Right.SERVE;
         };
     }
 

@@ -52,9 +52,23 @@ public final class Revocation {
                 .thenCompose(gone -> gone ? confirm().thenCompose(_ -> order) : order);
     }
 
+    /** The order has acted, so no failure from here on may pass for a refusal. */
     private CompletableFuture<Void> confirm() {
         return client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
+                .exceptionally(thrown -> {
+                    throw pending(List.of(Calls.cause(thrown)), "the roster");
+                })
                 .thenCompose(current -> confirm(((ServerAnswer.CurrentMap) current).map()));
+    }
+
+    private HopmailException pending(List<HopmailException> failures, String silent) {
+        return new HopmailException(
+                Problem.TIMEOUT,
+                failures.stream().anyMatch(failure -> failure.problem() == Problem.DENIED)
+                        ? what + " is recorded, but you may no longer ask whether every group goes by it."
+                                + " Another administrator can repeat it to find out"
+                        : what + " is recorded but pending, since " + silent
+                                + " did not confirm it and may not go by it yet. Look at hopmail status, and repeat it");
     }
 
     private CompletableFuture<Void> confirm(ClusterMap map) {
@@ -64,14 +78,14 @@ public final class Revocation {
         map.groups().stream().filter(concerned).forEach(group -> answers.put(group, client.call(group.id(), request)));
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
                 .exceptionally(_ -> {
-                    List<String> silent = answers.entrySet().stream()
-                            .filter(answer -> answer.getValue().isCompletedExceptionally())
-                            .map(answer -> answer.getKey().label())
-                            .toList();
-                    throw new HopmailException(
-                            Problem.TIMEOUT,
-                            what + " is recorded but pending, since " + Names.summary(silent)
-                                    + " did not confirm it and may not go by it yet. Look at hopmail status, and repeat it");
+                    answers.values().removeIf(answer -> !answer.isCompletedExceptionally());
+                    throw pending(
+                            answers.values().stream()
+                                    .map(answer -> Calls.cause(answer.exceptionNow()))
+                                    .toList(),
+                            Names.summary(answers.keySet().stream()
+                                    .map(ClusterMap.Group::label)
+                                    .toList()));
                 });
     }
 }

@@ -35,6 +35,8 @@ final class SourceEntry {
     private final Runnable freeRoom;
     private Id id;
     private boolean tentative;
+    /** A call that carried it has had no answer. */
+    boolean unanswered;
 
     SourceEntry(
             SourceRecord record,
@@ -84,7 +86,13 @@ final class SourceEntry {
     }
 
     Receipt receipt(HopmailException failure) {
-        return Calls.receipt(position(), null, failure);
+        return unanswered && failure.problem() == Problem.DENIED
+                ? new Receipt(
+                        Receipt.Status.UNKNOWN,
+                        position(),
+                        Problem.DENIED,
+                        failure.getMessage() + ", but an earlier copy of this record may have been saved")
+                : Calls.receipt(position(), null, failure);
     }
 
     void fail(HopmailException failure) {

@@ -75,6 +75,7 @@ final class SourceWriter {
     private boolean busy;
     private boolean withdrawn;
     private boolean agentUnknown;
+    private int sentLetters;
     private boolean stalled;
     private long sentNanos;
     private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -178,6 +179,7 @@ final class SourceWriter {
         AgentRequest.Ingest ingest = new AgentRequest.Ingest(
                 key.source(), key.era(), first.after(), options.createAs(), false, nextLetters());
         sentNanos = env.nanos();
+        sentLetters = ingest.letters().size();
         var _ = carrier.carry(
                         key.agent(),
                         options.declaresRestarts() ? ingest.as(key.source(), options.declaration()) : ingest)
@@ -218,6 +220,8 @@ final class SourceWriter {
         }
         if (failure == null || failure.problem() != Problem.TIMEOUT) {
             unstall();
+        } else {
+            queue.stream().limit(sentLetters).forEach(entry -> entry.unanswered = true);
         }
         if (failure == null) {
             pauseNanos = FIRST_PAUSE_NANOS;

@@ -68,6 +68,17 @@ public record RightGrant(String holder, Right right, String region, String prefi
         return this;
     }
 
+    /** Throws if nobody could hold it. Release 0.7.0 took such grants, so one can still be removed. */
+    public void checkHolder() {
+        if (holder.startsWith(CLIENT + Identity.PERSON)) {
+            throw new IllegalArgumentException("a person's grant goes to " + holder.substring(CLIENT.length()));
+        } else if (holder.startsWith(CLIENT)) {
+            Identity.checkClientName(holder.substring(CLIENT.length()));
+        } else if (holder.startsWith(Identity.PERSON)) {
+            Identity.checkClientName(holder);
+        }
+    }
+
     public boolean limited() {
         return !region.isEmpty() || !prefix.isEmpty();
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.codec.Since;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -12,6 +13,7 @@ import java.util.UUID;
  * @param audience what another program's token must be meant for
  * @param scopes separated by spaces
  * @param authorities the certificates that its HTTPS rests on, in PEM. Empty for those that Java trusts
+ * @param sinceSeconds when the roster took up what the {@link #fingerprint} covers, or 0. No older token counts
  */
 public record SignOn(
         String issuer,
@@ -20,8 +22,24 @@ public record SignOn(
         String nameClaim,
         String groupsClaim,
         String scopes,
-        String authorities) {
+        String authorities,
+        @Since(9) long sinceSeconds) {
     private static final int AUTHORITIES_CHARS = 32 << 10;
+
+    public SignOn(
+            String issuer,
+            String clientId,
+            String audience,
+            String nameClaim,
+            String groupsClaim,
+            String scopes,
+            String authorities) {
+        this(issuer, clientId, audience, nameClaim, groupsClaim, scopes, authorities, 0);
+    }
+
+    public SignOn since(long seconds) {
+        return new SignOn(issuer, clientId, audience, nameClaim, groupsClaim, scopes, authorities, seconds);
+    }
 
     /** Gives itself, or throws {@link IllegalArgumentException}. */
     public SignOn checked() {
@@ -38,8 +56,9 @@ public record SignOn(
 
     /** Changes with whatever decides who a token's bearer is. */
     public String fingerprint() {
-        return UUID.nameUUIDFromBytes(String.join("\n", issuer, clientId, audience, nameClaim, groupsClaim)
-                        .getBytes(StandardCharsets.UTF_8))
+        String settings = String.join("\n", issuer, clientId, audience, nameClaim, groupsClaim);
+        return UUID.nameUUIDFromBytes(
+                        (settings + (sinceSeconds == 0 ? "" : "\n" + sinceSeconds)).getBytes(StandardCharsets.UTF_8))
                 .toString();
     }
 }

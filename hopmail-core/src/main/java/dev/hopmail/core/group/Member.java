@@ -8,6 +8,7 @@ import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Discretion;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -414,7 +415,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         } else if (request instanceof ServerRequest.GetStatus || request instanceof ServerRequest.GetEvents) {
             account(
                     request instanceof ServerRequest.GetEvents,
-                    answer -> link.send(CallFrame.Return.of(call.id(), answer)));
+                    answer -> link.send(CallFrame.Return.of(call.id(), Discretion.shown(answer, caller, topology))));
         } else if (request instanceof BackupRequest backup && backups.canAnswer(backup)) {
             backups.answer(link, call.id(), backup);
 

@@ -58,6 +58,27 @@ public record Identity(
         }
     }
 
+    /** The name of whoever the provider calls so. A slash would make it a sender under someone else's name. */
+    public static String ofPerson(String called) {
+        return PERSON + called.replace("%", "%25").replace("/", "%2F");
+    }
+
+    /** Throws {@link IllegalArgumentException} unless some client or person could have that name. */
+    public static void checkClientName(String name) {
+        if (name.startsWith(PERSON)) {
+            String called = name.substring(PERSON.length()).replace("%2F", "/").replace("%25", "%");
+            if (called.isBlank()) {
+                throw new IllegalArgumentException("a person's name must follow " + PERSON);
+            } else if (!ofPerson(called.strip()).equals(name)) {
+                throw new IllegalArgumentException(
+                        "nobody can have the name \"" + name + "\"; write it as " + ofPerson(called.strip()));
+            }
+        } else if (name.isBlank() || name.contains("/")) {
+            throw new IllegalArgumentException(
+                    "no client can have the name \"" + name + "\", which is blank or has a slash");
+        }
+    }
+
     /** Whether this is a client with at least that role. */
     public boolean may(Role needed) {
         return isClient() && role != Role.GRANTED && role.compareTo(needed) >= 0;

@@ -7,6 +7,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -36,6 +37,7 @@ final class AccessChanges {
         if (map.revoked().contains(Limits.checkName("a revoked identity's", entry))) {
             return;
         }
+        requireIdentityOrAdmission(entry);
         if (entry.equals(ClusterMap.revocationOf(new Identity(Identity.Role.ADMIN, decision.caller)))) {
             throw new HopmailException(
                     Problem.CONFLICT,
@@ -64,6 +66,20 @@ final class AccessChanges {
         Admissions.admittedBy(entry)
                 .ifPresentOrElse(
                         client -> decision.audit("admit", client, ""), () -> decision.audit("revoke", entry, ""));
+    }
+
+    /** The map's list has other kinds of entry too, which only the roster and restores may write. */
+    private static void requireIdentityOrAdmission(String entry) {
+        String name = entry.substring(entry.indexOf(':') + 1);
+        if (entry.equals(RosterState.revocationOfServer(name))) {
+            Names.check("server", name);
+        } else if (entry.equals(RosterState.revocationOfHost(name))) {
+            Names.check("host", name);
+        } else if (entry.equals(ClusterMap.revocationOf(new Identity(Identity.Role.READ, name)))) {
+            Identity.checkClientName(name);
+        } else if (Admissions.admittedBy(entry).isEmpty()) {
+            throw new IllegalArgumentException("only a client, a host or a server can be revoked, not " + entry);
+        }
     }
 
     private void dropGrantsOf(String entry) {

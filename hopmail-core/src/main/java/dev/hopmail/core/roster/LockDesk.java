@@ -3,16 +3,21 @@ package dev.hopmail.core.roster;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
@@ -119,6 +124,37 @@ final class LockDesk {
         }
         return state.locks.covers(target.host(), target.device())
                 || (state.topology().host(target.host()) != null && state.locks.awaits(target.host(), state.map()));
+    }
+
+    /** A lost command's text is only for a caller who may read every agent, or end its lock. */
+    static RosterAnswer.Locks shown(RosterAnswer.Locks all, Identity caller, Topology topology) {
+        if (Access.readsAll(caller, topology.map().rules())) {
+            return all;
+        }
+        List<Lock> locks = all.locks().stream()
+                .map(lock -> Access.refusal(
+                                        caller,
+                                        Need.at(Right.HOLD, "", lock.target().host()),
+                                        topology)
+                                == null
+                        ? lock
+                        : new Lock(
+                                lock.target(),
+                                lock.lostKnown(),
+                                lock.lostCount(),
+                                unquoted(lock.lost()),
+                                lock.withheldCount(),
+                                unquoted(lock.withheld()),
+                                lock.except()))
+                .toList();
+        return new RosterAnswer.Locks(locks, all.total(), all.unreported(), all.restoreOpen());
+    }
+
+    private static List<CommandNote> unquoted(List<CommandNote> notes) {
+        return notes.stream()
+                .map(note -> new CommandNote(
+                        note.micros(), note.connector(), note.shared(), note.device(), note.agent(), note.id(), "", 0))
+                .toList();
     }
 
     static RosterAnswer.Locks list(RosterState state, RosterRequest.ListLocks query) {

@@ -8,6 +8,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.RightGrant;
 import dev.hopmail.core.cluster.SignOn;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class PolicyChanges {
                 types.add(grant.type());
             }
             if (order.given() && !grants.contains(grant)) {
+                grant.checkHolder();
                 requireRegion(grant.region());
                 grants.add(grant);
                 decision.audit("grant", grant.holder(), grant.text());
@@ -64,7 +66,8 @@ final class PolicyChanges {
         adopt(policy.withGrants(grants, types));
     }
 
-    void signOn(@Nullable SignOn provider) {
+    void signOn(@Nullable SignOn asked) {
+        SignOn provider = asked == null ? null : stamped(asked);
         if (provider == null && policy.signOn() != null) {
             decision.audit("sign-on off", policy.signOn().issuer(), "");
         } else if (provider != null && !provider.checked().equals(policy.signOn())) {
@@ -79,6 +82,16 @@ final class PolicyChanges {
                                     provider.groupsClaim()));
         }
         adopt(policy.withSignOn(provider));
+    }
+
+    /** Settings that come back get a new time, so that the sessions which ended with them do not. */
+    private SignOn stamped(SignOn asked) {
+        SignOn present = policy.signOn();
+        if (present != null && asked.since(present.sinceSeconds()).fingerprint().equals(present.fingerprint())) {
+            return asked.since(present.sinceSeconds());
+        }
+        return asked.since(
+                Feature.DATED_SIGN_ON.existsAt(decision.state.releases.level) ? decision.micros / 1_000_000 : 0);
     }
 
     void requireApproval(RosterRequest.RequireApproval order) {

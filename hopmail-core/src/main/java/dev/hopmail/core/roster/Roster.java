@@ -203,7 +203,11 @@ public final class Roster implements Service<RosterRecord> {
                 : polls.none();
         Consumer<Answer> reply = answer -> {
             polls.end(poll);
-            link.send(CallFrame.Return.of(id, answer));
+            link.send(CallFrame.Return.of(
+                    id,
+                    answer instanceof RosterAnswer.Locks locks
+                            ? LockDesk.shown(locks, caller, state.topology())
+                            : answer));
         };
         BooleanSupplier polled = () -> polls.pursue(state, change, poll);
         Task task = new Task(

@@ -4,6 +4,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Discretion;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -282,6 +283,21 @@ public final class ServerSupervisor implements Node {
         }
     }
 
+    /** This server's map may lack a new grant. While it cannot rule that out it is silent, and the caller asks another. */
+    private void deny(Identity caller, Request request, Answer denial, Consumer<Answer> reply) {
+        if (!request.right().grantable()
+                || (caller.role() != Identity.Role.GRANTED && topology.map().policy() == null)) {
+            reply.accept(denial);
+            return;
+        }
+        long judgedBy = topology.map().version();
+        relays.pass(new Identity(Identity.Role.SERVER, server), new SupervisorRequest.ReadVersion(), answer -> {
+            if (answer instanceof RosterAnswer.Version(long newest) && newest <= judgedBy) {
+                reply.accept(denial);
+            }
+        });
+    }
+
     private void call(Link link, CallFrame.Call call) {
         Identity caller = link.peer().role() == Identity.Role.SERVER && call.onBehalfOf() != null
                 ? call.onBehalfOf()
@@ -298,7 +314,7 @@ public final class ServerSupervisor implements Node {
         }
         Answer denial = caller.isClient() ? Access.refusal(caller, call.request(), topology) : null;
         if (denial != null) {
-            reply.accept(denial);
+            deny(caller, call.request(), denial, reply);
             return;
         }
         boolean isHost = caller.role() == Identity.Role.HOST;
@@ -324,7 +340,10 @@ public final class ServerSupervisor implements Node {
                     && link.peerRelease().newest() < env.levels().current() -> reply.accept(tooOld(link));
             case SiteRequest step
             when link.peer().role() == Identity.Role.ADMIN -> sites.call(step, topology, running, reply);
-            case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
+            case ServerRequest.AskMembers ask
+            when !isHost ->
+                MemberPoll.take(
+                        env, members, running, ask, answer -> reply.accept(Discretion.shown(answer, caller, topology)));
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case ServerRequest.FindDepots find when isHost -> reply.accept(depots(find.depots(), host != null));
             case SupervisorRequest.FetchPiece fetch

@@ -13,6 +13,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -31,20 +32,27 @@ public final class CertificateDoor implements Door, AutoCloseable {
     private final Predicate<List<X509Certificate>> disowned;
     private final Function<Context, @Nullable Identity> bearers;
     private final Supplier<Policy> policy;
+    private final Supplier<Optional<Policy>> confirmed;
     private final Function<Identity, ClientNode> connect;
     /** Least recently used first. */
     private final LinkedHashMap<Identity, Used> clients = new LinkedHashMap<>();
 
-    /** {@code bearers} gives the person whose token a request has, or null. {@code disowned} judges a chain of certificates. */
+    /**
+     * @param disowned judges a chain of certificates
+     * @param bearers gives the person whose token a request has, or null
+     * @param confirmed asks the roster for the policy
+     */
     public CertificateDoor(
             Predicate<Identity> revoked,
             Predicate<List<X509Certificate>> disowned,
             Function<Context, @Nullable Identity> bearers,
             Supplier<Policy> policy,
+            Supplier<Optional<Policy>> confirmed,
             Function<Identity, ClientNode> connect) {
         this.disowned = disowned;
         this.bearers = bearers;
         this.policy = policy;
+        this.confirmed = confirmed;
         this.revoked = revoked;
         this.connect = connect;
     }
@@ -89,10 +97,27 @@ public final class CertificateDoor implements Door, AutoCloseable {
         return policy.get();
     }
 
+    /** This server's map may lack a new grant, so only the roster's can deny. */
+    @Override
+    public @Nullable HttpProblem denial(Identity caller, Right right) {
+        HttpProblem denial = Door.denial(caller, right, policy());
+        if (denial == null || !right.grantable()) {
+            return denial;
+        }
+        Optional<Policy> newest = confirmed.get();
+        return newest.isPresent()
+                ? Door.denial(caller, right, newest.get())
+                : new HttpProblem(
+                        503,
+                        "rights-unknown",
+                        "This server cannot ask the roster for newer grants, so try another. By those that it has, "
+                                + denial.getMessage());
+    }
+
     /** Whether the caller may see the cluster's status. */
     public boolean admits(Context context) {
         try {
-            return denial(identify(context), Right.STATUS) == null;
+            return Door.denial(identify(context), Right.STATUS, policy()) == null;
         } catch (HttpProblem refused) {
             return false;
         }

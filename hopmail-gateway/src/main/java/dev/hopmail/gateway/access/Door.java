@@ -23,7 +23,12 @@ public interface Door {
 
     /** Null if the caller has that right anywhere. */
     default @Nullable HttpProblem denial(Identity caller, Right right) {
-        ServerAnswer.Refused refusal = caller.has(right) ? null : Access.refusalAnywhere(caller, right, policy());
+        return caller.has(right) ? null : denial(caller, right, policy());
+    }
+
+    /** The same by that policy. */
+    static @Nullable HttpProblem denial(Identity caller, Right right, Policy policy) {
+        ServerAnswer.Refused refusal = caller.has(right) ? null : Access.refusalAnywhere(caller, right, policy);
         return refusal == null ? null : HttpProblem.of(refusal.problem(), refusal.detail());
     }
 }

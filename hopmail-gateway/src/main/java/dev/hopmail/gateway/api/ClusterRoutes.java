@@ -2,6 +2,7 @@ package dev.hopmail.gateway.api;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Topology;
@@ -76,7 +77,8 @@ final class ClusterRoutes {
         boolean brief = call.queryFlag("brief", false);
         StatusFeed.Poll poll = feed.latest();
         feed.orders(poll).ifPresent(count -> call.offerTag(Subject.CLUSTER, count));
-        poll.document(brief).respond(call.context());
+        poll.document(brief, Access.readsAll(call.caller(), call.door().policy()))
+                .respond(call.context());
     }
 
     private static void listHosts(Call call, StatusFeed feed) {

@@ -139,6 +139,6 @@ final class FailureRoutes {
         List<Retries.Retried> retried = Retries.each(
                 List.copyOf(tags.keySet()),
                 agent -> call.order(agent, Verb.RETRY, "", tags.get(agent)).thenApply(FailureRoutes::ran));
-        call.answer(Map.of("agents", retried));
+        call.answer(Map.of("agents", Retries.unlessAllDenied(retried)));
     }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 
 /** The command line's calls to {@link SignOnDesk}, at the first server that can answer each. */
@@ -42,7 +43,11 @@ public final class Login implements AutoCloseable {
     }
 
     public SignOn settings() throws IOException, InterruptedException {
-        return Json.MAPPER.treeToValue(ask("", HttpRequest.Builder::GET).path("settings"), SignOn.class);
+        // A server of the release before names no time.
+        return Json.MAPPER
+                .readerFor(SignOn.class)
+                .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .readValue(ask("", HttpRequest.Builder::GET).path("settings"));
     }
 
     /** Makes a key, and writes it to that folder with a certificate for the token's bearer. */

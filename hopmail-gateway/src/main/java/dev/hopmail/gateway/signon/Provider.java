@@ -1,11 +1,17 @@
 package dev.hopmail.gateway.signon;
 
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyType;
+import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
-import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
+import com.nimbusds.oauth2.sdk.OAuth2Error;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
@@ -19,6 +25,8 @@ import com.nimbusds.oauth2.sdk.http.HTTPRequest;
 import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
@@ -32,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +65,10 @@ public final class Provider {
         try {
             HTTPResponse answer = send(new OIDCProviderConfigurationRequest(issuer).toHTTPRequest());
             answer.ensureStatusCode(HTTPResponse.SC_OK);
-            metadata = OIDCProviderMetadata.parse(answer.getBodyAsJSONObject());
+            var description = answer.getBodyAsJSONObject();
+            // Hopmail has no use for these, and the library refuses a spelling such as en_US.
+            description.keySet().removeIf(field -> field.endsWith("_locales_supported"));
+            metadata = OIDCProviderMetadata.parse(description);
         } catch (ParseException e) {
             throw garbled(e);
         }
@@ -97,12 +109,38 @@ public final class Provider {
                 cause);
     }
 
-    URI keysAddress() {
-        return secure(metadata.getJWKSetURI(), "address of its keys");
+    /** Throws unless servers could sign people on with it. */
+    public void checkUsable() throws IOException {
+        // One that only gives programs their tokens may lack any of these.
+        Stream.of(
+                        metadata.getAuthorizationEndpointURI(),
+                        metadata.getTokenEndpointURI(),
+                        metadata.getDeviceAuthorizationEndpointURI())
+                .filter(Objects::nonNull)
+                .forEach(address -> secure(address, "endpoint"));
+        List<JWSAlgorithm> offered = Objects.requireNonNullElse(metadata.getIDTokenJWSAlgs(), List.of());
+        JWKSet keys = keys();
+        if (TokenReader.ALGORITHMS.stream()
+                .filter(algorithm -> offered.isEmpty() || offered.contains(algorithm))
+                .allMatch(algorithm -> new JWKSelector(new JWKMatcher.Builder()
+                                .keyType(KeyType.forAlgorithm(algorithm))
+                                .keyUses(KeyUse.SIGNATURE, null)
+                                .build())
+                        .select(keys)
+                        .isEmpty())) {
+            throw new IllegalArgumentException("the provider has no RSA or ECDSA key with which it signs ID tokens");
+        }
     }
 
-    ResourceRetriever keysRetriever() {
-        return new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets);
+    JWKSet keys() throws IOException {
+        URI address = secure(metadata.getJWKSetURI(), "address of its keys");
+        try {
+            return JWKSet.parse(new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets)
+                    .retrieveResource(address.toURL())
+                    .getContent());
+        } catch (IOException | java.text.ParseException e) {
+            throw new IOException("no keys can be read at " + address + ": " + e.getMessage(), e);
+        }
     }
 
     /** Where a browser goes to sign on. */
@@ -112,22 +150,34 @@ public final class Provider {
 
     /** Trades the code that a browser has brought back for an ID token. */
     String redeem(String code, URI page, String verifier) throws IOException {
-        return idTokenIn(
-                ask(new AuthorizationCodeGrant(new AuthorizationCode(code), page, new CodeVerifier(verifier))));
+        return idTokenIn(ask(tokenRequest(
+                new AuthorizationCodeGrant(new AuthorizationCode(code), page, new CodeVerifier(verifier)))));
     }
 
     /** Waits for an ID token, while a person opens the link and enters the code that {@code show} is given. */
     public String signOnElsewhere(BiConsumer<URI, String> show) throws IOException, InterruptedException {
-        DeviceAuthorizationSuccessResponse offer = offerCode();
+        // Keycloak wants PKCE here too, from a client that must use it. Other providers ignore it.
+        CodeVerifier verifier = new CodeVerifier();
+        DeviceAuthorizationSuccessResponse offer = offerCode(verifier);
         show.accept(
                 Objects.requireNonNullElse(offer.getVerificationURIComplete(), offer.getVerificationURI()),
                 offer.getUserCode().getValue());
         long deadline =
                 System.nanoTime() + Duration.ofSeconds(offer.getLifetime()).toNanos();
         Duration pause = Duration.ofSeconds(Math.max(1, offer.getInterval()));
+        IOException outage = null;
         while (System.nanoTime() - deadline < 0) {
             Thread.sleep(pause);
-            TokenResponse answer = ask(new DeviceCodeGrant(offer.getDeviceCode()));
+            TokenResponse answer;
+            try {
+                answer = ask(tokenRequest(new DeviceCodeGrant(offer.getDeviceCode()))
+                        .customParameter("code_verifier", verifier.getValue()));
+                outage = null;
+            } catch (IOException e) {
+                outage = e;
+                pause = pause.plus(SLOWER);
+                continue;
+            }
             ErrorObject error =
                     answer.indicatesSuccess() ? null : answer.toErrorResponse().getErrorObject();
             if (DeviceAuthorizationGrantError.SLOW_DOWN.equals(error)) {
@@ -136,18 +186,26 @@ public final class Provider {
                 return idTokenIn(answer);
             }
         }
+        if (outage != null) {
+            throw outage;
+        }
         throw new IllegalArgumentException("the code has expired before anyone signed on with it");
     }
 
-    private DeviceAuthorizationSuccessResponse offerCode() throws IOException {
+    private DeviceAuthorizationSuccessResponse offerCode(CodeVerifier verifier) throws IOException {
         DeviceAuthorizationRequest request = new DeviceAuthorizationRequest.Builder(new ClientID(settings.clientId()))
                 .scope(Scope.parse(settings.scopes()))
+                .customParameter(
+                        "code_challenge",
+                        CodeChallenge.compute(CodeChallengeMethod.S256, verifier)
+                                .getValue())
+                .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue())
                 .endpointURI(secure(metadata.getDeviceAuthorizationEndpointURI(), "device authorization endpoint"))
                 .build();
         try {
             DeviceAuthorizationResponse answer = DeviceAuthorizationResponse.parse(send(request.toHTTPRequest()));
             if (!answer.indicatesSuccess()) {
-                throw refusal(answer.toErrorResponse().getErrorObject());
+                throw refusal(unlessOutage(answer.toErrorResponse().getErrorObject()));
             }
             return answer.toSuccessResponse();
         } catch (ParseException e) {
@@ -155,16 +213,33 @@ public final class Provider {
         }
     }
 
-    private TokenResponse ask(AuthorizationGrant grant) throws IOException {
-        URI endpoint = secure(metadata.getTokenEndpointURI(), "token endpoint");
+    private TokenRequest.Builder tokenRequest(AuthorizationGrant grant) {
+        return new TokenRequest.Builder(
+                secure(metadata.getTokenEndpointURI(), "token endpoint"), new ClientID(settings.clientId()), grant);
+    }
+
+    private TokenResponse ask(TokenRequest.Builder request) throws IOException {
         try {
-            return OIDCTokenResponseParser.parse(
-                    send(new TokenRequest.Builder(endpoint, new ClientID(settings.clientId()), grant)
-                            .build()
-                            .toHTTPRequest()));
+            TokenResponse answer =
+                    OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
+            if (!answer.indicatesSuccess()) {
+                unlessOutage(answer.toErrorResponse().getErrorObject());
+            }
+            return answer;
         } catch (ParseException e) {
             throw garbled(e);
         }
+    }
+
+    /** An error with no code comes from something in front of the provider. */
+    private static ErrorObject unlessOutage(ErrorObject error) throws IOException {
+        if (error.getCode() == null
+                || error.getHTTPStatusCode() >= HTTPResponse.SC_SERVER_ERROR
+                || List.of(OAuth2Error.TEMPORARILY_UNAVAILABLE, OAuth2Error.SERVER_ERROR)
+                        .contains(error)) {
+            throw new IOException("the sign-on provider fails with the status " + error.getHTTPStatusCode());
+        }
+        return error;
     }
 
     private static String idTokenIn(TokenResponse answer) {

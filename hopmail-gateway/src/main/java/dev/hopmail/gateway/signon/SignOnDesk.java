@@ -1,6 +1,5 @@
 package dev.hopmail.gateway.signon;
 
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.SignOn;
@@ -33,15 +32,11 @@ public final class SignOnDesk {
     private static final String BEARER = "Bearer ";
     private static final int BODY_BYTES = 16 << 10;
     private static final Duration RETRY = Duration.ofSeconds(2);
-    private static final Duration KEYS_FRESH = Duration.ofMinutes(5);
-    private static final Duration KEYS_IN_OUTAGE = Duration.ofHours(12);
-    private static final Duration KEYS_WAIT = Duration.ofSeconds(12);
-    private static final Duration BETWEEN_FETCHES = Duration.ofSeconds(5);
 
     /** What the console and the command line need to sign on. None of it is secret. */
     public record Offer(SignOn settings, String loginPage) {}
 
-    private record Contact(SignOn settings, Provider provider, TokenReader tokens) {}
+    private record Contact(SignOn settings, KnownProvider known, TokenReader tokens) {}
 
     private record Failure(SignOn settings, String why, long nanos) {}
 
@@ -104,14 +99,8 @@ public final class SignOnDesk {
             throw unreachable(failure.why());
         }
         try {
-            Provider provider = new Provider(settings);
-            var keys = JWKSourceBuilder.create(provider.keysAddress().toURL(), provider.keysRetriever())
-                    .cache(KEYS_FRESH.toMillis(), KEYS_WAIT.toMillis())
-                    .refreshAheadCache(false)
-                    .rateLimited(BETWEEN_FETCHES.toMillis())
-                    .outageTolerant(KEYS_IN_OUTAGE.toMillis())
-                    .build();
-            contact = new Contact(settings, provider, new TokenReader(settings, keys));
+            KnownProvider known = new KnownProvider(settings);
+            contact = new Contact(settings, known, new TokenReader(settings, known));
             return contact;
         } catch (IOException | IllegalArgumentException e) {
             failure = new Failure(settings, String.valueOf(e.getMessage()), System.nanoTime());
@@ -128,7 +117,9 @@ public final class SignOnDesk {
         Json.respond(
                 context,
                 200,
-                new Offer(reached.settings(), reached.provider().loginPage().toString()));
+                new Offer(
+                        reached.settings(),
+                        reached.known().provider().loginPage().toString()));
     }
 
     private static Fields body(Context context, String... known) throws IOException {
@@ -144,7 +135,7 @@ public final class SignOnDesk {
         }
         String token;
         try {
-            token = reached.provider().redeem(body.text("code"), page, body.text("verifier"));
+            token = reached.known().provider().redeem(body.text("code"), page, body.text("verifier"));
         } catch (IOException e) {
             throw unreachable(String.valueOf(e.getMessage()));
         } finally {

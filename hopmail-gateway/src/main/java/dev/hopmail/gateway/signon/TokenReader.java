@@ -3,9 +3,9 @@ package dev.hopmail.gateway.signon;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
@@ -25,7 +25,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,11 @@ final class TokenReader {
 
     private static final int GROUP_OVERHEAD_BYTES = 24;
 
+    static final Set<JWSAlgorithm> ALGORITHMS = Stream.concat(
+                    JWSAlgorithm.Family.RSA.stream(),
+                    Stream.of(JWSAlgorithm.ES256, JWSAlgorithm.ES384, JWSAlgorithm.ES512))
+            .collect(Collectors.toUnmodifiableSet());
+
     record Bearer(Identity person, Instant until, @Nullable Object nonce) {}
 
     private final SignOn settings;
@@ -43,9 +50,7 @@ final class TokenReader {
 
     TokenReader(SignOn settings, JWKSource<SecurityContext> keys) {
         this.settings = settings;
-        Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
-        algorithms.addAll(List.of(JWSAlgorithm.ES256, JWSAlgorithm.ES384, JWSAlgorithm.ES512));
-        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keys));
+        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(ALGORITHMS, keys));
         processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(
                 JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/at+jwt"), null));
         // Only a token that announces a logout has events.
@@ -59,6 +64,13 @@ final class TokenReader {
     /** Throws {@link IllegalArgumentException} if it is not valid, and {@link IOException} if the provider's keys cannot be had. */
     Bearer read(String token, Policy policy) throws IOException {
         JWTClaimsSet claims = verified(token);
+        Instant since = Instant.ofEpochSecond(settings.sinceSeconds());
+        if (settings.sinceSeconds() != 0
+                && (claims.getIssueTime() == null
+                        || claims.getIssueTime().toInstant().isBefore(since))) {
+            throw new IllegalArgumentException("its claim \"iat\" is missing or is before " + since
+                    + ", when sign-on was last set up; sign on again");
+        }
         if (claims.getExpirationTime() == null
                 || claims.getExpirationTime().toInstant().isBefore(Instant.now())) {
             throw new IllegalArgumentException("it has expired");
@@ -69,14 +81,27 @@ final class TokenReader {
 
     private JWTClaimsSet verified(String token) throws IOException {
         try {
-            return processor.process(SignedJWT.parse(token), null);
-        } catch (RateLimitReachedException e) {
-            throw new IllegalArgumentException("none of the provider's keys has signed it", e);
+            SignedJWT signed = SignedJWT.parse(token);
+            JWTClaimsSet claims = processor.process(signed, null);
+            Object party = claims.getClaim("azp");
+            if (party != null && !party.equals(settings.clientId()) && !isAccessToken(signed.getHeader(), claims)) {
+                throw new BadJOSEException("the provider gave it to another client, " + party);
+            }
+            return claims;
         } catch (KeySourceException e) {
             throw new IOException("the sign-on provider does not give its keys: " + e.getMessage(), e);
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
+    }
+
+    /** Any program may bring one. An ID token counts only from the client that it was given to. */
+    private boolean isAccessToken(JWSHeader header, JWTClaimsSet claims) {
+        return (!settings.audience().equals(settings.clientId())
+                        && claims.getAudience().contains(settings.audience()))
+                || String.valueOf(header.getType()).toLowerCase(Locale.ROOT).endsWith("at+jwt")
+                // Keycloak's way to say so.
+                || "Bearer".equals(claims.getClaim("typ"));
     }
 
     private String nameIn(JWTClaimsSet claims) {
@@ -88,9 +113,7 @@ final class TokenReader {
             // Or anyone could take a colleague's address.
             throw new IllegalArgumentException("the provider does not say that its email is verified");
         }
-        // A slash would make it a sender under someone else's name.
-        return Limits.checkName(
-                "a person's", Identity.PERSON + name.replace("%", "%25").replace("/", "%2F"));
+        return Limits.checkName("a person's", Identity.ofPerson(name));
     }
 
     private List<String> groupsIn(JWTClaimsSet claims) {

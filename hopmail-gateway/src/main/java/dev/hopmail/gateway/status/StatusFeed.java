@@ -42,19 +42,22 @@ public final class StatusFeed {
 
     /** One sample. Each form of it is encoded once, if anyone asks for it. */
     public static final class Poll {
+        private record Form(boolean brief, boolean quoting) {}
+
         private final Sample sample;
         private final Instant time = Instant.now();
         private final @Nullable Rates rates;
-        private final Map<Boolean, Document> documents = new ConcurrentHashMap<>();
+        private final Map<Form, Document> documents = new ConcurrentHashMap<>();
 
         private Poll(Sample sample, @Nullable Rates rates) {
             this.sample = sample;
             this.rates = rates;
         }
 
-        /** A {@link StatusView}. */
-        public Document document(boolean brief) {
-            return documents.computeIfAbsent(brief, _ -> encoded(StatusView.of(sample, time, rates, brief)));
+        /** A {@link StatusView}. Its alerts quote agents only if {@code quoting}. */
+        public Document document(boolean brief, boolean quoting) {
+            return documents.computeIfAbsent(
+                    new Form(brief, quoting), _ -> encoded(StatusView.of(sample, time, rates, brief, quoting)));
         }
 
         public Document hosts(HostQuery query) {

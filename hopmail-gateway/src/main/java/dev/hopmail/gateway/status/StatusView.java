@@ -3,6 +3,7 @@ package dev.hopmail.gateway.status;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.DepotStatus.Alert;
+import dev.hopmail.core.call.Discretion;
 import dev.hopmail.core.call.ServerAnswer.Standing;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -110,7 +111,7 @@ record StatusView(
             @Nullable Integer parked,
             @Nullable Integer movingFrom) {}
 
-    static StatusView of(Sample sample, Instant time, @Nullable Rates rates, boolean brief) {
+    static StatusView of(Sample sample, Instant time, @Nullable Rates rates, boolean brief, boolean quoting) {
         ClusterStatus status = sample.summary();
         ClusterMap map = sample.topology().map();
         Map<Integer, ClusterMap.Kind> kinds =
@@ -132,6 +133,9 @@ record StatusView(
                         s.standing()))
                 .toList();
         List<Alert> alerts = alerts(status);
+        if (!quoting) {
+            alerts.replaceAll(Discretion::plain);
+        }
         List<Host> hosts = brief && status.hosts().size() > BRIEF_HOSTS
                 ? List.of()
                 : status.hosts().stream().map(StatusView::host).toList();

@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.http.HttpProblem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,10 +20,11 @@ class CertificateDoorTest {
     @Test
     void aFullGatewayRefusesNewCallersAndKeepsThoseThatItHas() {
         List<Identity> connected = new ArrayList<>();
-        CertificateDoor door = new CertificateDoor(_ -> false, _ -> false, _ -> null, () -> Policy.NONE, caller -> {
-            connected.add(caller);
-            return null;
-        });
+        CertificateDoor door =
+                new CertificateDoor(_ -> false, _ -> false, _ -> null, () -> Policy.NONE, Optional::empty, caller -> {
+                    connected.add(caller);
+                    return null;
+                });
         IntStream.range(0, 256).forEach(number -> door.clientFor(reader(number)));
 
         assertThatThrownBy(() -> door.clientFor(reader(256)))

@@ -2,6 +2,7 @@ package dev.hopmail.gateway.signon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -61,6 +62,27 @@ class TokenReaderTest {
 
     private Identity person(JWTClaimsSet.Builder claims) throws Exception {
         return reader("sub").read(signed(claims, key), Policy.NONE).person();
+    }
+
+    @Test
+    void takesAnotherClientsAccessTokenButNotItsIdToken() throws Exception {
+        assertThatThrownBy(() -> person(claims().claim("azp", "wiki"))).hasMessageContaining("another client");
+        assertThat(List.of(
+                        person(claims().claim("azp", "hopmail")),
+                        person(claims().claim("azp", "wiki").audience("grid")),
+                        person(claims().claim("azp", "wiki").claim("typ", "Bearer"))))
+                .allMatch(person -> person.name().equals("user:ana"));
+    }
+
+    @Test
+    void refusesATokenFromBeforeTheSettings() throws Exception {
+        TokenReader reader =
+                new TokenReader(settings("sub").since(1_000), new ImmutableJWKSet<>(new JWKSet(key.toPublicJWK())));
+        for (JWTClaimsSet.Builder old : List.of(claims(), claims().issueTime(Date.from(Instant.ofEpochSecond(999))))) {
+            assertThatThrownBy(() -> reader.read(signed(old, key), Policy.NONE)).hasMessageContaining("sign on again");
+        }
+        String fresh = signed(claims().issueTime(Date.from(Instant.ofEpochSecond(1_000))), key);
+        assertThat(reader.read(fresh, Policy.NONE).person().name()).isEqualTo("user:ana");
     }
 
     @Test

@@ -23,7 +23,7 @@ class LargeFleetTest {
 
     @Test
     void aBriefStatusHasTotalsInPlaceOfHosts() {
-        JsonNode brief = json(poll.document(true));
+        JsonNode brief = json(poll.document(true, true));
 
         assertThat(brief.get("hosts")).isEmpty();
         assertThat(Stream.of("hosts", "up", "down", "draining")
@@ -33,8 +33,8 @@ class LargeFleetTest {
                                         region -> region.at("/tally/" + figure).intValue())
                                 .sum()))
                 .containsExactly(5_000, 4_990, 10, 250);
-        assertThat(poll.document(true).plain().length).isLessThan(30_000);
-        assertThat(json(poll.document(false)).get("hosts")).hasSize(5_000);
+        assertThat(poll.document(true, true).plain().length).isLessThan(30_000);
+        assertThat(json(poll.document(false, true)).get("hosts")).hasSize(5_000);
     }
 
     @Test

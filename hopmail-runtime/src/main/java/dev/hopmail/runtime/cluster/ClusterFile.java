@@ -46,6 +46,35 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
         return of(TomlTable.parse(file, text));
     }
 
+    /** For a client that may not see the map yet. The first address stands in for the servers until it may. */
+    public static ClusterFile ofSeeds(String cluster, List<String> seeds) {
+        List<String> only = List.of("seed");
+        List<Group> groups = Stream.of(Kind.ROSTER, Kind.HOME, Kind.DEPOT)
+                .map(kind -> new Group(kind.ordinal(), kind, only, only, List.of()))
+                .toList();
+        Server server = new Server("seed", seeds.getFirst(), "unknown", "unknown", "");
+        return new ClusterFile(
+                new ClusterMap(
+                        cluster,
+                        1,
+                        List.of(server),
+                        groups,
+                        List.of(),
+                        List.of(),
+                        0,
+                        List.of(),
+                        List.of(),
+                        ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS,
+                        0,
+                        List.of(),
+                        new Quorums(0, List.of()),
+                        List.of(),
+                        null,
+                        null),
+                Map.of(),
+                seeds);
+    }
+
     private static ClusterFile of(TomlTable root) {
         if (root.number("format", Integer.MAX_VALUE, FORMAT) != FORMAT) {
             throw root.problem("format", "this release reads only format " + FORMAT);

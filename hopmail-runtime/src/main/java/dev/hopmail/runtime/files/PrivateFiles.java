@@ -1,11 +1,16 @@
 package dev.hopmail.runtime.files;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
@@ -21,6 +26,7 @@ public final class PrivateFiles {
             Path parent = folder(parentOf(folder));
             Files.createDirectories(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            giveToOwnerOf(parent, folder);
             sync(parent);
         }
         return folder;
@@ -39,12 +45,30 @@ public final class PrivateFiles {
         Path folder = folder(parentOf(file));
         Path next = Files.createTempFile(folder, "." + file.getFileName(), ".new");
         try {
-            Files.write(next, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            try (FileChannel channel = FileChannel.open(next, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+                Channels.newOutputStream(channel).write(bytes);
+                giveToOwnerOf(folder, next);
+                channel.force(true);
+            }
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(next);
         }
         sync(folder);
+    }
+
+    /** What root writes in a service's folder must be the service's, or that could not start again. */
+    private static void giveToOwnerOf(Path folder, Path made) throws IOException {
+        if (!Files.getAttribute(made, "unix:uid", LinkOption.NOFOLLOW_LINKS).equals(0)
+                || Files.getAttribute(folder, "unix:uid").equals(0)) {
+            return;
+        }
+        PosixFileAttributes model = Files.readAttributes(folder, PosixFileAttributes.class);
+        if (!model.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+            var view = Files.getFileAttributeView(made, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+            view.setGroup(model.group());
+            view.setOwner(model.owner());
+        }
     }
 
     private static Path parentOf(Path path) {

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.operate;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
@@ -30,7 +31,9 @@ public final class Retries {
         /** It runs again, but its failed turn did not. */
         RESUMED,
         /** It was not retried, since another order came first. */
-        STALE
+        STALE,
+        /** It was not retried, since the caller's grants do not cover it. */
+        DENIED
     }
 
     /** One agent's retry. */
@@ -71,6 +74,14 @@ public final class Retries {
         return retries.stream().map(Operator::await).toList();
     }
 
+    /** Gives them back, or refuses the whole request if each was denied, since only then did nothing happen. */
+    public static List<Retried> unlessAllDenied(List<Retried> all) {
+        if (!all.isEmpty() && all.stream().allMatch(each -> each.outcome() == Outcome.DENIED)) {
+            throw new HopmailException(Problem.DENIED, all.getFirst().detail());
+        }
+        return all;
+    }
+
     private static Retried retried(String agent, @Nullable Boolean ran, @Nullable Throwable thrown) {
         if (thrown == null) {
             return Boolean.TRUE.equals(ran)
@@ -85,7 +96,7 @@ public final class Retries {
             throw new IllegalStateException(thrown);
         }
         Outcome outcome = switch (refusal.problem()) {
-            case DENIED -> throw refusal;
+            case DENIED -> Outcome.DENIED;
             case CONFLICT -> Outcome.FAILED;
             default -> Outcome.UNKNOWN;
         };

@@ -57,7 +57,9 @@ public final class Credentials {
 
     private final Path folder;
     private final X509Certificate authority;
-    private final Identity identity;
+    /** Only a person's groups and provider ever change. */
+    private volatile Identity identity;
+
     private Proof proof;
     private String lastRefusal = "";
     private long checkedNanos = System.nanoTime();
@@ -91,8 +93,11 @@ public final class Credentials {
 
     /** A folder's own certificate and then its issuers, even if they have expired. */
     public static List<X509Certificate> chainIn(Path folder) {
+        return chainIn(folder, folder.resolve(CERTIFICATE_FILE));
+    }
+
+    private static List<X509Certificate> chainIn(Path folder, Path file) {
         List<X509Certificate> trusted = Pem.readCertificates(folder.resolve(CA_FILE));
-        Path file = folder.resolve(CERTIFICATE_FILE);
         List<X509Certificate> own = Pem.readCertificates(file);
         List<X509Certificate> chain = Chains.from(
                 Chains.lowest(own),
@@ -187,9 +192,25 @@ public final class Credentials {
     }
 
     private Proof readProof() {
-        Path file = folder.resolve(CERTIFICATE_FILE);
+        Path pending = folder.resolve(OwnRenewal.PENDING_FILE);
+        return Files.exists(pending) && !hasPair(folder)
+                ? readProof(pending, pending)
+                : readProof(folder.resolve(CERTIFICATE_FILE), folder.resolve(KEY_FILE));
+    }
+
+    /** Whether the key in that folder is its certificate's, which it is not while a renewal has replaced only one. */
+    static boolean hasPair(Path folder) {
+        X509Certificate certificate = certificateIn(folder);
+        try {
+            return Chains.isKeyOf(certificate, Pem.readKey(folder.resolve(KEY_FILE), certificate));
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private Proof readProof(Path file, Path keyFile) {
         List<Long> written = written();
-        List<X509Certificate> chain = chainIn(folder);
+        List<X509Certificate> chain = chainIn(folder, file);
         X509Certificate certificate = chain.getFirst();
         Instant expiry = certificate.getNotAfter().toInstant();
         // One that was always short-lived, such as a join token's, is not meant to be renewed.
@@ -203,8 +224,8 @@ public final class Credentials {
         } else if (longLived && expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
             LOG.warn("{} expires at {}: have it issued again", file, expiry);
         }
-        PrivateKey key = Pem.readKey(folder.resolve(KEY_FILE), certificate);
-        warnIfShared(folder.resolve(KEY_FILE));
+        PrivateKey key = Pem.readKey(keyFile, certificate);
+        warnIfShared(keyFile);
         return new Proof(chain, key, written);
     }
 
@@ -217,7 +238,8 @@ public final class Credentials {
 
     /** The files are copied in one at a time, in any order, so a handshake may come between them. */
     private void checkRenewal(Proof renewed) {
-        if (!identityOf(renewed.certificate()).equals(identity)) {
+        Identity named = identityOf(renewed.certificate());
+        if (named.role() != identity.role() || !named.name().equals(identity.name())) {
             throw new IllegalArgumentException("the new certificate is not for " + identity.name());
         }
         if (!authorityIn(renewed.chain()).getPublicKey().equals(authority.getPublicKey())) {
@@ -246,6 +268,7 @@ public final class Credentials {
                 Proof renewed = readProof();
                 checkRenewal(renewed);
                 proof = renewed;
+                identity = identityOf(renewed.certificate());
                 lastRefusal = "";
                 LOG.info("using the renewed certificate in {}", folder);
             } catch (IllegalArgumentException e) {

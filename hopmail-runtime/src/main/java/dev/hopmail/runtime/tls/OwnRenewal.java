@@ -2,6 +2,7 @@ package dev.hopmail.runtime.tls;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -95,14 +96,23 @@ public final class OwnRenewal {
         }
         chain.set(0, next);
         Pem.write(folder.resolve(PENDING_FILE), Chains.withoutRoot(chain), pair.getPrivate());
-        finishInterrupted(folder);
+        finish(folder);
         LOG.info(
                 "Renewed this host's certificate until {}",
                 credentials.certificate().getNotAfter().toInstant());
     }
 
+    /** A failure stops no start, since {@link Credentials} takes whichever pair is whole. */
+    public static void finishInterrupted(Path folder) {
+        try {
+            finish(folder);
+        } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+            LOG.warn("A renewal of this certificate cannot be finished: {}", e.getMessage());
+        }
+    }
+
     /** A crash between the two files would leave a key that is not its certificate's. */
-    public static void finishInterrupted(Path folder) throws IOException {
+    private static void finish(Path folder) throws IOException {
         Path pending = folder.resolve(PENDING_FILE);
         if (Files.exists(pending)) {
             List<X509Certificate> chain = Pem.readCertificates(pending);

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -146,12 +147,36 @@ class RightsTest extends GrantedGrid {
         ClientNode ana = grid.cluster.connect(
                 grid.cluster.addClientMachine(),
                 Duration.ofSeconds(10),
-                new Identity(Identity.Role.GRANTED, "user:ana").signedOnBy(provider.fingerprint()));
+                new Identity(Identity.Role.GRANTED, "user:ana").signedOnBy(fingerprint()));
         grid.await(ana.pause(CREW));
 
         changePolicy(new RosterRequest.SetSignOn(null));
 
         assertDenied(ana.resume(CREW), "has been ended");
+
+        grid.runSeconds(1);
+        changePolicy(new RosterRequest.SetSignOn(provider));
+        assertDenied(ana.resume(CREW), "has been ended");
+    }
+
+    @Test
+    void otherScopesEndNoSession() {
+        changePolicy(new RosterRequest.SetSignOn(new SignOn("https://id.example", "a", "a", "sub", "g", "openid", "")));
+        String before = fingerprint();
+        grid.runSeconds(2);
+
+        changePolicy(
+                new RosterRequest.SetSignOn(new SignOn("https://id.example", "a", "a", "sub", "g", "openid g", "")));
+
+        assertThat(fingerprint()).isEqualTo(before);
+    }
+
+    private String fingerprint() {
+        return Objects.requireNonNull(grid.await(grid.client.confirmedTopology())
+                        .map()
+                        .rules()
+                        .signOn())
+                .fingerprint();
     }
 
     @Test

@@ -483,15 +483,12 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
-    /** Its caller may have lost its rights since another group let it in, and only this one knows the agent's region. */
     private void takeQuery(Resident agent, Envelope envelope, Body.Query query) {
-        Identity caller = query.ticket().identity(query.op(), context.topology());
-        Answer denial = query.ticket().denial(query.op(), agent.name, agent.host, context.topology());
-        if (context.topology().revokes(caller)) {
-            clientRequests.answer(agent, envelope, ServerAnswer.Refused.revoked(caller));
-        } else if (context.mapLacksRevocation()) {
+        if (context.mapLacksRevocation()) {
             return;
-        } else if (denial != null) {
+        }
+        Answer denial = clientRequests.denial(agent, query);
+        if (denial != null) {
             clientRequests.answer(agent, envelope, denial);
         } else {
             if (query.op() instanceof AgentRequest.Post post && clientRequests.obstacle(agent, post) == null) {

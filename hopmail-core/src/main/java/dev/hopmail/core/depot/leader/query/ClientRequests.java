@@ -26,6 +26,7 @@ import dev.hopmail.core.depot.state.SourceRules;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
@@ -96,9 +97,7 @@ public final class ClientRequests implements Reviewer {
         }
         mapCheck.ask(current -> {
             // The newer map may revoke its caller.
-            if (agent.session == null
-                    || context.topology().revokes(query.ticket().identity(move, context.topology()))
-                    || query.ticket().denial(move, agent.name, agent.host, context.topology()) != null) {
+            if (agent.session == null || denial(agent, query) != null) {
                 router.route(envelope);
             } else if (current || !mapMayMislead(move)) {
                 judge(agent, envelope, query);
@@ -295,7 +294,25 @@ public final class ClientRequests implements Reviewer {
         }
     }
 
+    /** Its caller may have lost its rights since another group let it in, and only this one knows the agent's region. */
+    public @Nullable Answer denial(Resident agent, Body.Query query) {
+        Identity caller = query.ticket().identity(query.op(), context.topology());
+        return context.topology().revokes(caller)
+                ? ServerAnswer.Refused.revoked(caller)
+                : query.ticket().denial(query.op(), agent.name, agent.host, context.topology());
+    }
+
+    /** Says whether the wait is over. A grant may have gone meanwhile, or the agent have left its region. */
     private boolean settle(Resident agent, Waiter waiter) {
+        if (context.mapLacksRevocation()) {
+            // It may be this caller's, who goes on asking.
+            return true;
+        }
+        Answer denial = denial(agent, waiter.query());
+        if (denial != null && !(waiter.query().op() instanceof AgentRequest.Command)) {
+            answer(agent, waiter.envelope(), denial);
+            return true;
+        }
         Answer answer = switch (waiter.query().op()) {
             case AgentRequest.Look look -> look(agent, look.view(), waiter);
             case AgentRequest.Match match ->
@@ -312,6 +329,11 @@ public final class ClientRequests implements Reviewer {
             case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _, AgentRequest.Ingest _ ->
                 throw new IllegalStateException("these never wait: " + waiter.query());
         };
+        if (denial != null && answer instanceof ServerAnswer.Refused failure) {
+            // The order has acted, so it must not be called denied.
+            answer = new ServerAnswer.Refused(
+                    failure.problem(), "the order for " + agent.name + " failed, and you may no longer see why");
+        }
         if (answer != null) {
             desk.answer(waiter.query().ticket(), answer, router.placeOf(agent));
         }

@@ -64,6 +64,10 @@ public final class Rejections {
                 example = detail.group(2);
             }
         }
+        if (count == 0) {
+            // Their reader may not see the details.
+            return same.getFirst();
+        }
         return new DepotStatus.Alert(
                 KIND,
                 same.getFirst().subject(),

@@ -1,0 +1,95 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Revocation;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimServer;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** A refusal means that nothing happened, and an answer shows only what its caller may see. */
+class TrueRefusalsTest extends GrantedGrid {
+    @Test
+    void aChangeThatEndsItsGiversRightsIsNotCalledDenied() {
+        grant("user:ana", "administer", "", "");
+        ClientNode ana = person("ana");
+        var leave = new RosterRequest.GrantRights(grants("user:ana", "administer", "", ""), false, false);
+
+        assertThatThrownBy(() -> grid.await(Revocation.ofPolicy(ana, ana.call(ClusterMap.ROSTER, leave))))
+                .hasMessageContaining("is recorded, but you may no longer ask");
+    }
+
+    @Test
+    void aNameThatNobodyCanHaveIsRefused() {
+        for (String entry : List.of(
+                "server:generation<999",
+                "drill:",
+                "hold:7",
+                "client:a/b",
+                "client:user:a/b",
+                "client:user:5%",
+                "client:user:ana ")) {
+            assertThatThrownBy(
+                            () -> grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(entry))),
+                            "%s",
+                            entry)
+                    .hasMessageMatching("(?s).*(must be|can be revoked|can have the name).*");
+        }
+        assertThatThrownBy(() -> grant("user:east/ana", "read", "", "")).hasMessageContaining("user:east%2Fana");
+
+        grant("user:east%2Fana", "read", "", "");
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke("client:user:5%25")));
+    }
+
+    @Test
+    void anAlertQuotesNothingToALimitedReader() {
+        grant("user:ana", "read", "", "other/");
+        grid.await(grid.client.pause(CREW));
+        grid.runSeconds(3);
+
+        assertThat(alerts(person("ana")))
+                .singleElement()
+                .matches(alert -> alert.detail().startsWith("it is paused;"));
+        assertThat(alerts(grid.client))
+                .singleElement()
+                .matches(alert -> alert.detail().equals(grid.inspect().problem()));
+    }
+
+    private List<DepotStatus.Alert> alerts(ClientNode reader) {
+        var status = (ServerAnswer.MemberStatus) grid.await(reader.callMember(
+                grid.cluster
+                        .leadingServer(depotOf("host-1"))
+                        .orElseThrow()
+                        .machine()
+                        .name(),
+                depotOf("host-1"),
+                new ServerRequest.GetStatus()));
+        return Objects.requireNonNull(status.depot()).alerts();
+    }
+
+    @Test
+    void aServerWithAnOldMapDeniesNoNewGrant() {
+        SimServer behind = grid.cluster.servers().getFirst();
+        grid.cluster
+                .network()
+                .tap((_, to, frame, _) -> !(frame instanceof RosterFrame.Pulse && to.equals(behind.machine())));
+        grid.await(grid.client.call(
+                ClusterMap.ROSTER, new RosterRequest.GrantRights(grants("user:ana", "read", "", ""), true, false)));
+        grid.runSeconds(1);
+
+        for (int client = 0; client < 6; client++) {
+            assertThat(grid.await(person("ana").topology()).map().rules().grants())
+                    .hasSize(1);
+        }
+    }
+}
