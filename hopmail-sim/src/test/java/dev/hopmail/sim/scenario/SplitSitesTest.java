@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.cluster.Sites;
+import dev.hopmail.core.restore.Plan;
 import static dev.hopmail.sim.scenario.SiteRig.EAST;
 import static dev.hopmail.sim.scenario.SiteRig.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,6 +162,33 @@ class SplitSitesTest {
         sites.lose(EAST, SiteLoss.Kind.POWER_CUT);
 
         assertThat(goesOn(WEST)).isTrue();
+    }
+
+    @Test
+    void aSalvageKeepsTheChosenSidesServersAndHostsThoughTheOtherHasNumberedMoreMaps() {
+        Runnable mend = split();
+        ClientNode atWest = rig.cluster.connect(sites.atWest.machine(), Duration.ofSeconds(20));
+        for (int drains = 0; drains < 21; drains++) {
+            rig.await(atWest.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of("host-4"), drains % 2 == 0)));
+        }
+        rig.runSeconds(2);
+        // The new server and the administrator are on neither side of the cut.
+        sites.machines(WEST).forEach(SimMachine::kill);
+        boolean[] replaced = {false};
+        rig.cluster.administrator().replace(sites.servers(EAST).getFirst(), () -> replaced[0] = true);
+        rig.until(() -> replaced[0]);
+        List<String> east = sites.machines(EAST).stream().map(SimMachine::name).toList();
+        assertThat(rig.cluster.topology().host("host-4").draining()).as("west's map is the highest").isTrue();
+        sites.machines(WEST).forEach(rig.cluster::restart);
+        mend.run();
+        assertEverythingStops();
+
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.run(new ServerLogs(restore, restore.site()).remains(null, east.toArray(String[]::new)));
+
+        assertThat(plan.map().servers()).extracting(ClusterMap.Server::name).containsAll(east).hasSize(4);
+        assertThat(plan.map().hosts()).noneMatch(ClusterMap.Host::draining);
+        assertThat(Sites.shortfall(plan.map())).isEmpty();
     }
 
     @Test
