@@ -7,7 +7,8 @@
 **Cause.** The salvage took the map with the highest version. Two sites number their maps apart.
 
 **Fix.** Once a roster has forked, the chosen roster's map counts. The other side adds only its revocations, approvals and limits. Servers that either side has added are asked for their logs.
+That at first failed for a server that the kept site had added: once the line was mended, its servers took the other side's higher map. Servers that know of a split now take no map.
 
-**Test.** The script.
+**Test.** The script, and `SplitSitesTest`.
 
 **Cost.** An approval that the kept site removed comes back, if the other still has it.

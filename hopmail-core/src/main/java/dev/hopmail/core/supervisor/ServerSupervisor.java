@@ -261,7 +261,11 @@ public final class ServerSupervisor implements Node {
             link.send(new RosterFrame.Pulse(false, map.version(), maps.since(watch.have())));
         } else if (frame instanceof RosterFrame.Pulse pulse) {
             MapUpdate update = pulse.map();
-            if (update != null && ofThisEra(update.newest()) && maps.take(update)) {
+            // Sites that have both failed over number their maps apart, and a salvage needs each side's own.
+            if (update != null
+                    && ofThisEra(update.newest())
+                    && !env.eras().failovers().split()
+                    && maps.take(update)) {
                 adopt();
             }
             roster.heard(link, pulse, topology);

@@ -1,8 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.core.cluster.Sites;
-import dev.hopmail.core.restore.Plan;
 import static dev.hopmail.sim.scenario.SiteRig.EAST;
 import static dev.hopmail.sim.scenario.SiteRig.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,11 +11,14 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
@@ -178,7 +178,9 @@ class SplitSitesTest {
         rig.cluster.administrator().replace(sites.servers(EAST).getFirst(), () -> replaced[0] = true);
         rig.until(() -> replaced[0]);
         List<String> east = sites.machines(EAST).stream().map(SimMachine::name).toList();
-        assertThat(rig.cluster.topology().host("host-4").draining()).as("west's map is the highest").isTrue();
+        assertThat(rig.cluster.topology().host("host-4").draining())
+                .as("west's map is the highest")
+                .isTrue();
         sites.machines(WEST).forEach(rig.cluster::restart);
         mend.run();
         assertEverythingStops();
@@ -186,7 +188,10 @@ class SplitSitesTest {
         SimRestore restore = new SimRestore(rig.cluster);
         Plan plan = restore.run(new ServerLogs(restore, restore.site()).remains(null, east.toArray(String[]::new)));
 
-        assertThat(plan.map().servers()).extracting(ClusterMap.Server::name).containsAll(east).hasSize(4);
+        assertThat(plan.map().servers())
+                .extracting(ClusterMap.Server::name)
+                .containsAll(east)
+                .hasSize(4);
         assertThat(plan.map().hosts()).noneMatch(ClusterMap.Host::draining);
         assertThat(Sites.shortfall(plan.map())).isEmpty();
     }
