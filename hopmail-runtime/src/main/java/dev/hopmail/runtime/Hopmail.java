@@ -49,7 +49,8 @@ public final class Hopmail {
      * @param seeds the addresses of some of the servers
      * @param credentials a folder that the cluster issued for this client
      * @param timeout how long each call is retried
-     * @throws HopmailException with each seed's cause, once all of them have failed and at least six dials have
+     * @throws HopmailException with each seed's cause, once all of them have failed and at least six dials have.
+     *     A seed that only hangs up is tried until the timeout
      */
     public static ClientNode connect(List<String> seeds, Path credentials, Duration timeout) {
         Addresses.checkSeeds(seeds);
@@ -66,6 +67,7 @@ public final class Hopmail {
         network.onDialFailure((address, cause) -> {
             causes.put(address, address + ": " + cause);
             if (!answered.isDone()
+                    && !Network.isHangUp(cause)
                     && failedDials.incrementAndGet() >= LEAST_FAILED_DIALS
                     && causes.keySet().containsAll(seeds)) {
                 answered.completeExceptionally(unreached.get());

@@ -20,11 +20,18 @@ import dev.hopmail.api.Undeliverable;
 import dev.hopmail.api.Wait;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.TimelyReplies;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.step.MarkedMail;
 import dev.hopmail.core.step.WaitNames;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.Fault;
 import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +60,8 @@ final class StepSimulation {
             StateMap.of("commands", Integer.class, Answer.Status.class);
     private static final StateMap<String, String> ERRORS = StateMap.of("errors", String.class, String.class);
 
+    private static final StateMap<String, Boolean> TIMED_OUT = StateMap.of("timed-out", String.class, Boolean.class);
+
     record Ticket(String agent, int number, String host, boolean command) {
         String device() {
             return agent + "-" + number;
@@ -65,6 +74,8 @@ final class StepSimulation {
     private final World world;
     private final Map<String, Integer> actions = new HashMap<>();
     private final Set<Ticket> stepped = new HashSet<>();
+    // By their askers, the questions whose answers were seen in a mailbox before their time limits.
+    private final Map<String, Set<String>> answeredInTime = new HashMap<>();
     private List<String> hosts = List.of();
     private boolean stormy = true;
 
@@ -94,6 +105,7 @@ final class StepSimulation {
             world.await(client.create(RETIRED, "Worker", null, null), PATIENCE);
             WORKERS.forEach(name -> world.await(client.create(name, "Worker", null, null), PATIENCE));
         }
+        watchMailboxes(cluster);
         nemesis.start(plan.faultGapNanos());
         world.runFor(plan.stormNanos() / 2);
         stormy = false;
@@ -103,6 +115,37 @@ final class StepSimulation {
         // For answers that are still to come too late.
         world.runFor(3 * World.SECOND);
         WORKERS.forEach(name -> judge(name, awaitRest(client, name)));
+    }
+
+    private void watchMailboxes(SimCluster cluster) {
+        long latestClock = cluster.servers().stream()
+                .mapToLong(server ->
+                        SimMachine.trueMicros(world) + server.machine().greatestSkewMicros())
+                .max()
+                .orElseThrow();
+        cluster.founding().depots().stream()
+                .flatMap(depot -> cluster.leader(depot).stream())
+                .flatMap(SimServer.Running::agents)
+                .filter(agent -> agent.mailbox().size() > 0)
+                .forEach(agent -> noteAnswers(agent, latestClock));
+        if (stormy) {
+            world.after(10 * World.MILLI, () -> watchMailboxes(cluster));
+        }
+    }
+
+    private void noteAnswers(Resident agent, long micros) {
+        agent.mailbox().entries().forEach(entry -> {
+            MarkedMail mail = entry.toEntry() instanceof Entry.Letter letter ? MarkedMail.of(letter.payload()) : null;
+            if (mail != null && mail.endsWait()) {
+                Action.SetTimer limit = agent.memory().timer(WaitNames.ofWait(mail.id()));
+                Set<String> timely = answeredInTime.computeIfAbsent(agent.name, _ -> new HashSet<>());
+                if (limit != null && micros <= TimelyReplies.dueMicros(limit)) {
+                    timely.add(mail.id());
+                } else if (limit != null && timely.contains(mail.id())) {
+                    world.reach("timely answer waits until its limit");
+                }
+            }
+        });
     }
 
     private static ClientNode connect(SimCluster cluster) {
@@ -124,6 +167,9 @@ final class StepSimulation {
                 .as("the waits of %s whose steps ran", name)
                 .containsExactlyElementsOf(
                         IntStream.range(0, state.get(BEGUN).orElse(0)).boxed().toList());
+        assertThat(state.get(TIMED_OUT).keySet())
+                .as("the questions of %s that timed out, though their answers were saved in time", name)
+                .noneMatch(answeredInTime.getOrDefault(name, Set.of())::contains);
         assertThat(state.get(RUNS).values()).as("the runs of each step").allMatch(runs -> runs == 1);
         assertThat(state.values().keySet()).noneMatch(WaitNames::isReserved);
         state.get(COMMANDS)
@@ -213,6 +259,9 @@ final class StepSimulation {
 
         private void note(Turn turn, Answer answer, Ticket ticket) {
             turn.map(RUNS).merge(ticket.number(), 1, Integer::sum);
+            if (answer.status() == Answer.Status.TIMED_OUT) {
+                turn.map(TIMED_OUT).put(answer.id(), true);
+            }
             if (ticket.command()) {
                 turn.map(COMMANDS).put(ticket.number(), answer.status());
             }

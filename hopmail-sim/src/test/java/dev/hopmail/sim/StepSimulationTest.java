@@ -18,6 +18,7 @@ class StepSimulationTest {
                         "step after REJECTED",
                         "step after REFUSED",
                         "step after UNKNOWN",
+                        "timely answer waits until its limit",
                         "step on another host",
                         "step ran again");
     }

@@ -123,6 +123,11 @@ public final class RestoreCommand implements Callable<Integer> {
         if (cut != null && (source == null || !folders.isEmpty())) {
             throw new IllegalArgumentException("--cut needs a folder that \"hopmail backup\" wrote");
         }
+        List<String> unused = machines == null ? List.of() : MachinesFile.unusedInChoice(machines);
+        if (!unused.isEmpty()) {
+            output.progress(
+                    "A restore does not change these settings of " + machines + ": " + String.join(", ", unused));
+        }
         Credentials credentials = Credentials.load(connection.credentials());
         CopiedFolders copies = folders.isEmpty() ? null : new CopiedFolders(folders, output::progress);
         try (Backup backup = source == null || copies != null ? null : open(source);

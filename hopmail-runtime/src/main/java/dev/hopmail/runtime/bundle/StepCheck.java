@@ -9,15 +9,19 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.operate.Operator;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
-/** Refuses code that lacks a step for which agents wait. Agents are searched only if it lacks a step of the active version. */
+/** Refuses code that lacks a step for which agents wait, or may begin to. Agents are searched only if it lacks a step of the active version. */
 final class StepCheck {
     private static final int NAMED_AGENTS = 3;
     private static final String OVERRIDE =
@@ -26,7 +30,19 @@ final class StepCheck {
     private final ClientNode client;
     private final Operator operator;
     // By a jar's digest, since a deploy checks twice.
-    private final Map<String, List<DeclaredStep>> fetched = new ConcurrentHashMap<>();
+    private final Map<String, Steps> fetched = new ConcurrentHashMap<>();
+
+    /** @param begun the names of those for which its code may begin a wait */
+    private record Steps(List<DeclaredStep> declared, Set<String> begun) {
+        static final Steps NONE = new Steps(List.of(), Set.of());
+
+        static Steps in(Path jar, List<String> types) throws IOException {
+            List<DeclaredStep> declared = DeclaredStep.allIn(jar, types);
+            return new Steps(
+                    declared,
+                    BegunWaits.among(declared.stream().map(DeclaredStep::name).collect(Collectors.toSet()), jar));
+        }
+    }
 
     StepCheck(ClientNode client, Operator operator) {
         this.client = client;
@@ -35,19 +51,23 @@ final class StepCheck {
 
     /** Those of a stored version. There are none in one that is not stored, or that is no jar. */
     List<DeclaredStep> stepsOf(RosterAnswer.Bundles stored, long version) {
+        return examine(stored, version).declared();
+    }
+
+    private Steps examine(RosterAnswer.Bundles stored, long version) {
         return stored.bundles().stream()
                 .filter(bundle -> bundle.version() == version)
                 .findFirst()
                 .map(bundle -> fetched.computeIfAbsent(bundle.sha256(), _ -> fetch(bundle)))
-                .orElse(List.of());
+                .orElse(Steps.NONE);
     }
 
-    private List<DeclaredStep> fetch(Bundle bundle) {
+    private Steps fetch(Bundle bundle) {
         try {
-            return Download.examine(operator, bundle.version(), jar -> DeclaredStep.allIn(jar, bundle.agentTypes()));
+            return Download.examine(operator, bundle.version(), jar -> Steps.in(jar, bundle.agentTypes()));
         } catch (UncheckedIOException | IllegalArgumentException | HopmailException e) {
             if (e.getCause() instanceof ZipException) {
-                return List.of();
+                return Steps.NONE;
             } else if (e instanceof HopmailException refusal && refusal.problem() == Problem.DENIED) {
                 throw refusal;
             }
@@ -62,8 +82,11 @@ final class StepCheck {
     void requireAwaited(RosterAnswer.Bundles stored, String name, Supplier<List<DeclaredStep>> offered) {
         List<DeclaredStep> active = stepsOf(stored, stored.active());
         List<DeclaredStep> kept = active.isEmpty() ? List.of() : offered.get();
-        for (DeclaredStep step : active) {
-            List<String> waiting = kept.contains(step) ? List.of() : waitingFor(step, name);
+        List<DeclaredStep> dropped = active.stream()
+                .filter(step -> !kept.contains(step) && step.name().length() <= Limits.STEP_CHARS)
+                .toList();
+        for (DeclaredStep step : dropped) {
+            List<String> waiting = find(AgentFilter.all().waitingFor(step.name()), step, name);
             if (!waiting.isEmpty()) {
                 throw new HopmailException(
                         Problem.CONFLICT,
@@ -79,15 +102,21 @@ final class StepCheck {
                                         AgentFilter.STEP_TAG_VALUE));
             }
         }
+        // The active code runs on until each host has switched.
+        for (DeclaredStep step : dropped) {
+            if (examine(stored, stored.active()).begun().contains(step.name())
+                    && !find(AgentFilter.all(), step, name).isEmpty()) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "%s lacks the step %s. No agent waits for it now, but version %d may begin such a wait until each host has switched. First deploy a version that has the step and begins no wait for it, or %s"
+                                .formatted(name, step, stored.active(), OVERRIDE));
+            }
+        }
     }
 
-    private List<String> waitingFor(DeclaredStep step, String name) {
-        if (step.name().length() > Limits.STEP_CHARS) {
-            return List.of();
-        }
+    private List<String> find(AgentFilter filter, DeclaredStep step, String name) {
         try {
-            return Operator.await(
-                    client.find(AgentFilter.all().ofType(step.type()).waitingFor(step.name()), "", NAMED_AGENTS));
+            return Operator.await(client.find(filter.ofType(step.type()), "", NAMED_AGENTS));
         } catch (HopmailException e) {
             // A timeout would say that the deploy may have happened.
             throw new HopmailException(

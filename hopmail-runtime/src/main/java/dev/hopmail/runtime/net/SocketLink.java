@@ -446,7 +446,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     @Override
     public void closedByPeer() {
-        lost("the peer closed the connection");
+        lost(Network.HUNG_UP);
     }
 
     @Override

@@ -51,6 +51,11 @@ public final class CanaryWatch {
         this.context = context;
         this.state = state;
         this.uplinks = uplinks;
+        if (context.topology().map().canary() != null) {
+            // Only the last leader knew who had just left.
+            leaver = "any agent that left depot " + context.group() + " before its election";
+            leftNanos = context.env().nanos();
+        }
     }
 
     /** For an agent that is new to this leader, or has failed or announced a turn. */
