@@ -6,7 +6,8 @@
 
 **Cause.** Every queue kept its oldest segment decoded, and 1,024 boxed digests.
 
-**Fix.** Queues take turns at 4 MiB of segments (`spool/HeapRoom`), and one that is refused gives up its turn. Digests are in arrays.
+**Fix.** Queues take turns at 4 MiB of segments (`spool/HeapRoom`), and one that is refused gives up its turn. Digests are in arrays. A start reads four queues at a time, and at once any that gets an event.
+At first those reads took their turns at the same room, and the script then failed once: nothing was forwarded until all 4,000 queues had been read.
 
 **Test.** `faults/sources/wide-spool-ends-its-host`
 

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A host's spool: it stores its devices' events, and forwards them whenever the cluster can be reached. See journal/spool.md. */
@@ -33,6 +34,7 @@ public final class EventSpool {
     private static final int MOST_REPEATS = 16_384;
     private static final int MOST_QUEUES = 4_096;
     private static final long MOST_UNSYNCED_BYTES = 16 << 20;
+    private static final int LOADS_AT_ONCE = 4;
     private static final int OFFER_BYTES = 256;
     private static final Instant LATEST = Instant.parse("9999-12-31T00:00:00Z");
 
@@ -81,6 +83,7 @@ public final class EventSpool {
                 host,
                 new SpoolContext.Usage(),
                 new HeapRoom(),
+new HeapRoom(),
                 device -> sources.open(sourcePrefix + device + SUFFIX, 0),
                 name -> sources.withdraw(sourcePrefix + name.device() + SUFFIX, 0, name.agent()),
                 warnings);
@@ -110,12 +113,21 @@ public final class EventSpool {
                     .forEach(note -> byQueue.putIfAbsent(note.getKey(), Map.of()));
             byQueue.keySet().forEach(id -> queues.computeIfAbsent(id, _ -> new SpoolQueue(id, context)));
             queues.forEach((id, queue) ->
-                    queue.load(byQueue.getOrDefault(id, Map.of()), notes.get(id), notes.get(id + QueueNote.NEXT)));
+                    queue.found(byQueue.getOrDefault(id, Map.of()), notes.get(id), notes.get(id + QueueNote.NEXT)));
+            Iterator<SpoolQueue> unread = List.copyOf(queues.values()).iterator();
+            IntStream.range(0, LOADS_AT_ONCE).forEach(_ -> loadNext(unread));
         }
         List<Offer> waited = early;
         early = null;
         if (waited != null) {
             waited.forEach(this::route);
+        }
+    }
+
+    /** A few at a time, so that neither forwarding nor a new event waits until thousands of queues are read. */
+    private void loadNext(Iterator<SpoolQueue> unread) {
+        if (unread.hasNext()) {
+            var _ = unread.next().load().thenRunAsync(() -> loadNext(unread), context.thread());
         }
     }
 
@@ -183,10 +195,11 @@ public final class EventSpool {
         } else if (queue == null) {
             queue = new SpoolQueue(id, context);
             if (unreadable == null) {
-                queue.load(Map.of(), null, null);
+                queue.found(Map.of(), null, null);
             }
         }
         queues.putLast(id, queue);
+        var _ = queue.load();
         if (unreadable != null) {
             queue.lose(offer, unreadable);
         } else if (unsyncedBytes > MOST_UNSYNCED_BYTES) {

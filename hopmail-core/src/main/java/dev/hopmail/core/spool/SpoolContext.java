@@ -11,6 +11,8 @@ import java.util.function.Function;
  * What a spool's queues share.
  *
  * @param thread the host's. It drops tasks once the host has ended
+ * @param room for records that are being forwarded, which may keep it throughout a cut
+ * @param loadRoom for the files that a start reads
  * @param sources gives a device's source
  * @param withdraw ends a queue's records that are under way, at their next failure
  * @param warnings takes a subject and a text, and bounds their rate
@@ -22,6 +24,7 @@ record SpoolContext(
         SpoolHost host,
         Usage usage,
         HeapRoom room,
+        HeapRoom loadRoom,
         Function<String, SourceWriters.Handle> sources,
         Consumer<QueueName> withdraw,
         BiConsumer<String, String> warnings) {

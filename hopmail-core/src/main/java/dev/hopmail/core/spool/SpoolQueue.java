@@ -72,6 +72,8 @@ final class SpoolQueue {
     /** Why events may be missing, until a notice says so. */
     private @Nullable String doubt = NEW;
 
+    private @Nullable Runnable loader;
+    private final CompletableFuture<Void> loading = new CompletableFuture<>();
     private boolean loaded;
     private boolean retrying;
     /** Whether a notice has gone from memory since the disk last took a write. */
@@ -85,21 +87,32 @@ final class SpoolQueue {
         boot = context.env().random().nextLong();
     }
 
-    /** Takes the files and the notes that earlier processes left, of which there may be none. */
-    void load(Map<String, Long> sizes, @Nullable String noted, @Nullable String notedNext) {
+    /** Takes the files and the notes that earlier processes left, of which there may be none. {@link #load} reads them. */
+    void found(Map<String, Long> sizes, @Nullable String noted, @Nullable String notedNext) {
         if (sizes.isEmpty() && noted == null) {
             loaded = true;
+            loading.complete(null);
             checkEra();
             flush();
             return;
         }
-        context.room().take(LOAD_BYTES, () -> {
+        loader = () -> {
             var _ = files.load(sizes).thenAcceptBothAsync(note.load(noted, notedNext), this::loaded, context.thread());
-        });
+        };
+    }
+
+    /** Completes once what it has found is read. */
+    CompletableFuture<Void> load() {
+        Runnable due = loader;
+        loader = null;
+        if (due != null) {
+            context.loadRoom().take(LOAD_BYTES, due);
+        }
+        return loading;
     }
 
     private void loaded(boolean complete, QueueNote.Verdict verdict) {
-        context.room().giveBack(LOAD_BYTES);
+        context.loadRoom().giveBack(LOAD_BYTES);
         doubt = verdict == QueueNote.Verdict.UNKNOWN ? REBOOTED : null;
         Counter next = note.resume();
         if (!complete || verdict == QueueNote.Verdict.INCOMPLETE) {
@@ -114,6 +127,7 @@ final class SpoolQueue {
         }
         files.segments.forEach(segment -> grow(segment.bytes));
         loaded = true;
+        loading.complete(null);
         checkEra();
         context.thread().execute(() -> {
             forwarder.proceed();

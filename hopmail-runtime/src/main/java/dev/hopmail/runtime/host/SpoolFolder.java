@@ -92,6 +92,7 @@ final class SpoolFolder implements SpoolDisk {
         if (Files.notExists(in)) {
             return sizes;
         }
+        trySync(in);
         boolean copy = isCopy(in);
         if (copy) {
             LOG.warn("{} is a copy, so agents are told that they may have missed events", in);
@@ -163,7 +164,7 @@ final class SpoolFolder implements SpoolDisk {
         return inTurn(in -> {
             try (FileChannel channel = FileChannel.open(in.resolve(file))) {
                 if (offset == 0) {
-                    trySync(in, channel);
+                    trySync(in.resolve(file));
                 }
                 return Channels.newInputStream(channel.position(offset)).readAllBytes();
             } catch (NoSuchFileException gone) {
@@ -173,12 +174,11 @@ final class SpoolFolder implements SpoolDisk {
     }
 
     /** A process that was killed may have left it unsynced. If the disk fails, its events are safer with their agent. */
-    private static void trySync(Path in, FileChannel channel) {
+    private static void trySync(Path path) {
         try {
-            channel.force(false);
-            PrivateFiles.sync(in);
+            PrivateFiles.sync(path);
         } catch (IOException e) {
-            LOG.debug("Cannot sync a file in {}", in, e);
+            LOG.debug("Cannot sync {}", path, e);
         }
     }
 

@@ -591,6 +591,17 @@ final class SpoolTest {
     }
 
     @Test
+    void aWideSpoolTakesEventsForEveryAgentAfterARestartDuringACut() {
+        var _ = cut();
+        for (int life = 0; life < 2; life++) {
+            IntStream.range(0, 150).forEach(n -> rig.await(spool().append("b-" + n, null, "x".repeat(60_000))));
+            restart(() -> {});
+        }
+
+        assertThat(disk.segments()).hasSizeGreaterThanOrEqualTo(300);
+    }
+
+    @Test
     void anEventThatAForgottenSourceRefusesIsAGap() {
         reportAndSync(1);
         rig.await(spool().append("a", null, "now"));
