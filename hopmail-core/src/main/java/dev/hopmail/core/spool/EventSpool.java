@@ -83,7 +83,7 @@ public final class EventSpool {
                 host,
                 new SpoolContext.Usage(),
                 new HeapRoom(),
-new HeapRoom(),
+                new HeapRoom(),
                 device -> sources.open(sourcePrefix + device + SUFFIX, 0),
                 name -> sources.withdraw(sourcePrefix + name.device() + SUFFIX, 0, name.agent()),
                 warnings);
