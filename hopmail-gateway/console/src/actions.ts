@@ -44,6 +44,10 @@ export function ask(action: Action): void {
   const closed = new AbortController();
   const onsubmit = async (event: Event) => {
     event.preventDefault();
+    if (!confirm.isConnected) {
+      // It has been done, but Enter still submits a form that has no button.
+      return;
+    }
     confirm.disabled = true;
     // A request cannot be called back, so from here nothing may look as if it could.
     cancel.textContent = "Close";

@@ -19,13 +19,13 @@ export function repeat(task: () => Promise<void>, signal: AbortSignal, intervalM
   void run();
 }
 
-export type Cause = "sign-in" | "connection" | "cluster" | "silence";
+export type Cause = "sign-in" | "rights" | "connection" | "cluster" | "silence";
 
 function causeOf(error: unknown): Cause {
   if (!(error instanceof ApiError) || error.status === 0) {
     return "connection";
   }
-  return error.status === 401 ? "sign-in" : "cluster";
+  return error.status === 401 ? "sign-in" : error.status === 403 ? "rights" : "cluster";
 }
 
 export type Moment = Pick<Status, "totals" | "rates">;

@@ -1,6 +1,6 @@
 import { ApiError, describe, hasToken, poll, redeemLink } from "./api";
 import { badge, el, fill } from "./dom";
-import { type Cause, Feed } from "./feed";
+import { type Cause, Feed, repeat } from "./feed";
 import { href } from "./links";
 import type { Caller, Status } from "./model";
 import type { Page } from "./page";
@@ -44,8 +44,10 @@ const TABS = [
   "audit",
   "rights",
 ];
+const RIGHTS_MILLIS = 2000;
 const CAUSES: Record<Cause, { badge: string; banner: string }> = {
   "sign-in": { badge: "Signed out", banner: "You are signed out" },
+  rights: { badge: "No rights", banner: "You have no grant any more" },
   connection: { badge: "Not connected", banner: "This page has lost its connection" },
   cluster: { badge: "Out of reach", banner: "The cluster is out of reach" },
   silence: { badge: "No news", banner: "This page is waiting for news" },
@@ -104,7 +106,8 @@ function start(caller: Caller): void {
     caller.role !== "granted" && badge("role", caller.role),
     bearsToken() && signOutButton(),
   );
-  fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), stopButton(caller), who), banner, main);
+  let stop = stopButton(caller);
+  fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), stop, who), banner, main);
 
   const feed: Feed = new Feed((trouble) => {
     const words = trouble && `${CAUSES[feed.cause].banner}, so what you see is out of date. ${trouble}`;
@@ -144,6 +147,34 @@ function start(caller: Caller): void {
   };
   addEventListener("hashchange", route);
   route();
+
+  let outdated = false;
+  repeat(
+    async () => {
+      if (await refreshRights(caller)) {
+        const old = stop;
+        stop = stopButton(caller);
+        old.replaceWith(stop);
+        outdated = true;
+      }
+      if (outdated && !document.querySelector("dialog")) {
+        outdated = false;
+        route();
+      }
+    },
+    new AbortController().signal,
+    RIGHTS_MILLIS,
+  );
+}
+
+/** Says whether they have changed. */
+async function refreshRights(caller: Caller): Promise<boolean> {
+  const { rights, grants } = await poll<Caller>("/v1/whoami").catch((error) =>
+    error instanceof ApiError && error.status === 403 ? { rights: [], grants: [] } : caller,
+  );
+  const changed = JSON.stringify([rights, grants]) !== JSON.stringify([caller.rights, caller.grants]);
+  Object.assign(caller, { rights, grants });
+  return changed;
 }
 
 /** A browser that is still signed in needs no link, so a spent one stops only the others. */

@@ -179,7 +179,7 @@ export interface Diagnosis {
 
 export interface Retried {
   agent: string;
-  outcome: "passed" | "failed" | "unknown" | "resumed" | "stale";
+  outcome: "passed" | "failed" | "unknown" | "resumed" | "stale" | "denied";
   detail: string;
 }
 

@@ -1,6 +1,6 @@
 // Uses the console as an operator would. ConsoleTest runs it, with a sign-in link, against a real cluster.
 import assert from "node:assert/strict";
-import type { Caller, HostPage, Status } from "../src/model";
+import type { AgentPage, Caller, HostPage, Status } from "../src/model";
 import { launch } from "./browser";
 
 const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = "", ...majority] = process.argv.slice(2);
@@ -192,7 +192,8 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   const reading = { Kind: "Reading", Value: '{"number": 100}' };
   await sendUnheard(reading);
   await page.reload();
-  assert.equal(await elsewhere("/v1/lanes", { agent: "meter-03", sender: "admin/console" }), 201);
+  const browserId = (await page.context().cookies()).find(({ name }) => name === "hopmail-browser")?.value;
+  assert.equal(await elsewhere("/v1/lanes", { agent: "meter-03", sender: `admin/console/${browserId}` }), 201);
   await repeat({ ...reading, Value: '{ "number":100 }' }, /Saved.* as message 1\b/);
   await sendUnheard({ ...reading, Value: '{"number": 200}' });
   await act("Send", { ...reading, Value: '{"number": 300}' }, /Message 2.*was saved.*Saved as message 3/s);
@@ -563,6 +564,76 @@ async function neverTakesANewMessageForAnOldOne(): Promise<void> {
   await see(/\[\s*1,\s*2,\s*1,\s*3,\s*2,\s*3\s*]/, card("State"));
 }
 
+async function neverTakesAnotherBrowsersMessageForItsOwn(): Promise<void> {
+  await openAgent("meter-21");
+  await page.route("**/messages/*", (route) => route.abort());
+  await act("Send", trip(7), "cannot double");
+  await page.unrouteAll({ behavior: "wait" });
+
+  const { origins } = await page.context().storageState();
+  const other = await (await browser.newContext({ storageState: { cookies: [], origins } })).newPage();
+  await other.goto(page.url());
+  await other.getByRole("button", { name: "Send", exact: true }).click();
+  for (const [name, value] of Object.entries(trip(7))) {
+    await other.getByRole("dialog").getByLabel(name).fill(value);
+  }
+  await other.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+  await other.getByText("Saved as message 1").waitFor();
+  await other.context().close();
+
+  await repeat(trip(7), "Saved as message 1");
+  await see(/\[\s*7,\s*7\s*]/, card("State"));
+}
+
+async function sendsNothingMoreFromAFinishedDialog(): Promise<void> {
+  await openAgent("meter-22");
+  await confirm("Send", trip(1));
+  await see("Saved as message 1", "dialog [role]");
+  await dialog.getByLabel("Value").fill("2");
+  await dialog.getByLabel("Kind").press("Enter");
+  assert.match((await dialog.getByRole("status").textContent()) ?? "", /^Saved as message 1/);
+  await closeDialog();
+  await act("Send", trip(3), "Saved as message 2");
+}
+
+async function followsItsGrants(): Promise<void> {
+  const { hosts, agents } = await page.evaluate(async () => {
+    const headers = { Authorization: `Bearer ${localStorage.getItem("hopmail-token")}` };
+    const read = async (path: string) => (await fetch(path, { headers })).json();
+    return { ...((await read("/v1/hosts")) as HostPage), ...((await read("/v1/agents?prefix=meter-3")) as AgentPage) };
+  });
+  const sought = agents[0] ?? assert.fail();
+  const its = hosts.find(({ name }) => name === sought.location.host)?.region ?? "";
+  const first = hosts.find(({ region }) => region !== its)?.region ?? "";
+  let regions = [first];
+  await alter<Caller>("**/v1/whoami", (caller) => {
+    caller.rights = ["status"];
+    caller.grants = regions.flatMap((region) =>
+      (["read", "operate", "hold"] as const).map((right) => ({ holder: "client:admin", right, region, prefix: "" })),
+    );
+  });
+  await page.reload();
+  await page.getByLabel("Find an agent").fill(sought.name);
+  await page.keyboard.press("Enter");
+  await see("No agent matches");
+
+  regions = [first, its];
+  await see(sought.name, "tbody");
+  await button("Emergency stop").click();
+  await see(`in ${first}, ${its}?`, "dialog");
+  await page.keyboard.press("Escape");
+  const listings = regions.map((region) => page.waitForResponse(new RegExp(`/v1/retry\\?.*region=${region}&`)));
+  await act("Retry failed", {}, "0 passed");
+  assert.ok((await Promise.all(listings)).every((listing) => listing.ok()));
+
+  regions = [];
+  await page.getByRole("button", { name: "Emergency stop", disabled: true }).waitFor();
+  await refuse("**/v1/status*", 403, { code: "denied", detail: "It has no grant" });
+  await see("You have no grant any more");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.reload();
+}
+
 async function stopsEverythingWithOneConfirmedClick(): Promise<void> {
   await tab("overview");
   await button("Emergency stop").click();
@@ -810,6 +881,9 @@ try {
     showsARejectionAsFinal,
     givesOneVerdictOnAnUnsentMessage,
     neverTakesANewMessageForAnOldOne,
+    neverTakesAnotherBrowsersMessageForItsOwn,
+    sendsNothingMoreFromAFinishedDialog,
+    followsItsGrants,
     keepsANoteForEachBrokenFeed,
     stopsEverythingWithOneConfirmedClick,
     holdsADevice,

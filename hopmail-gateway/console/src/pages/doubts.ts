@@ -26,6 +26,7 @@ const SENDS_KEPT = 48;
 const CHARS_KEPT = 50_000;
 /** The longest that browsers allow. */
 const COOKIE_SECONDS = 400 * 86_400;
+const BROWSER = "hopmail-browser";
 const DRAFT = "hopmail-draft";
 const DRAFT_CHARS = 2_000;
 const DRAFT_SECONDS = 86_400;
@@ -43,6 +44,13 @@ export function sends(): Send[] {
       return { id, lane, content, number: Number(number), time: Number(time), settled: settled === "1" };
     })
     .sort((a, b) => a.time - b.time);
+}
+
+/** Sets this browser's lanes apart. In a shared one, another's message could take the number of a send in doubt. */
+export function browserId(): string {
+  const id = cookieAfter(`${BROWSER}=`) ?? crypto.randomUUID().slice(0, 8);
+  setCookie(BROWSER, id, COOKIE_SECONDS);
+  return id;
 }
 
 export function find(id: string): Send | undefined {
@@ -101,7 +109,10 @@ export function shareDraft({ id }: Send, typed: Typed): void {
 }
 
 function sharedDraft(id: string): string | undefined {
-  const start = `${DRAFT}=${id}.`;
+  return cookieAfter(`${DRAFT}=${id}.`);
+}
+
+function cookieAfter(start: string): string | undefined {
   const cookie = document.cookie.split("; ").find((each) => each.startsWith(start));
   return cookie && decodeURIComponent(cookie.slice(start.length));
 }

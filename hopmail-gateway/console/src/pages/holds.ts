@@ -160,9 +160,9 @@ function nameCheck(device: string): HTMLElement {
 
 /** For every page's header. Nothing has to be typed. It stops as much as the caller may. */
 export function stopButton(caller: Caller): HTMLElement {
-  const regions = [...new Set(limits(caller, "hold").map(({ region }) => region))];
-  const scopes = regions.length ? regions.map((region) => ({ region })) : [{ all: true }];
   const button = actionButton(caller, "hold", "Emergency stop", (place = placer()) => {
+    const regions = [...new Set(limits(caller, "hold").map(({ region }) => region))];
+    const scopes = regions.length ? regions.map((region) => ({ region })) : [{ all: true }];
     const reason = el("input", { value: "emergency stop", required: true, maxLength: 200 });
     return {
       question: `Stop all commands to all devices${regions.length ? ` in ${regions.join(", ")}` : ""}? Those that wait are refused. Reads and events go on. This replaces no physical lock.`,

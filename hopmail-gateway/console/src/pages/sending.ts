@@ -6,6 +6,7 @@ import type { Message } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
 import {
+  browserId,
   contentDigest,
   digest,
   find,
@@ -21,7 +22,7 @@ import {
 const ADVICE =
   `It may be saved. Send the same message again from this window, at ${location.hostname}: it cannot double. ` +
   "From another browser, a private window or another host name, it could.";
-/** Tabs and operators that share a lane take it from each other. */
+/** A browser's tabs share a lane, and take it from each other. */
 const MOST_OPENINGS = 8;
 
 interface Lane {
@@ -46,8 +47,12 @@ class Forgotten extends Error {}
  * Until then the same content, from any other dialog, may be a repeat or a new message, and the operator must say which.
  */
 export function sending({ caller }: Visit, agent: string): Action {
-  const lane = { agent, sender: `${caller.name}/console` };
-  const laneKey = digest(caller.authority, lane.sender, agent);
+  const keyOf = (sender: string) => digest(caller.authority, sender, agent);
+  // Release 0.7.0 gave all browsers this one lane, and a send in doubt can be repeated only there.
+  const shared = `${caller.name}/console`;
+  const inherited = sends().some((send) => send.lane === keyOf(shared) && !send.settled);
+  const lane = { agent, sender: inherited ? shared : `${shared}/${browserId()}` };
+  const laneKey = keyOf(lane.sender);
   const ofLane = () => sends().filter((send) => send.lane === laneKey);
   const last = ofLane().at(-1);
   const doubt = last?.settled === false ? last : undefined;
