@@ -1,5 +1,6 @@
 package dev.hopmail.client;
 
+import dev.hopmail.api.NeedsLevel;
 import java.time.Instant;
 
 /**
@@ -7,8 +8,16 @@ import java.time.Instant;
  *
  * @param person who asked for it, in the caller's words
  * @param caller the name in the certificate that placed it
+ * @param confined its caller may hold only in some regions, so it stops a shared connector's device only where its scope says
  */
-public record Hold(String id, HoldScope scope, String person, String reason, String caller, Instant placed) {
+public record Hold(
+        String id,
+        HoldScope scope,
+        String person,
+        String reason,
+        String caller,
+        Instant placed,
+        @NeedsLevel(9) boolean confined) {
     /** The id of the hold on everything that each restore leaves. */
     public static final String RESTORE = "restore";
 
@@ -17,6 +26,11 @@ public record Hold(String id, HoldScope scope, String person, String reason, Str
 
     /** The longest person or reason. */
     public static final int TEXT_CHARS = 200;
+
+    /** One that is not confined. */
+    public Hold(String id, HoldScope scope, String person, String reason, String caller, Instant placed) {
+        this(id, scope, person, reason, caller, placed, false);
+    }
 
     /** How the outcome of a command names it. */
     public String label() {

@@ -91,7 +91,7 @@ public final class RetryCommand extends ClientCommand {
         String unlisted = "";
         try {
             for (String after = ""; after != null; ) {
-                Retries.Page page = Retries.run(client, new Retries.Filter(prefix, type, host, error), after);
+                Retries.Page page = Retries.run(client, new Retries.Filter(prefix, type, host, "", error), after);
                 retried.addAll(page.agents());
                 after = page.next();
             }

@@ -29,6 +29,7 @@ import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -464,6 +465,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
         } else if (request instanceof ServerRequest.RecordsWait word) {
             link.send(CallFrame.Return.of(id, sourceWaits.told(caller, word)));
+        } else if (request instanceof HoldRequest.Place place && env.levels().has(Feature.CONFINED_HOLDS)) {
+            service.call(link, id, caller, place.limitedTo(caller, topology));
         } else {
             service.call(link, id, caller, request);
         }

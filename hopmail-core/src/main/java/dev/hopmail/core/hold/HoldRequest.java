@@ -4,11 +4,14 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Right;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -44,10 +47,27 @@ public sealed interface HoldRequest extends Request {
      *
      * @param key makes the hold's id, with the rest. So every group gives it the same one, and no id has two meanings
      * @param person empty for the caller
+     * @param confined see {@link Hold#confined}. The member that takes the request sets it
      */
     @Tag(200)
     @Since(8)
-    record Place(String key, HoldScope scope, String person, String reason) implements HoldRequest {
+    record Place(
+            String key,
+            HoldScope scope,
+            String person,
+            String reason,
+            @Since(9) boolean confined) implements HoldRequest {
+        public Place(String key, HoldScope scope, String person, String reason) {
+            this(key, scope, person, reason, false);
+        }
+
+        /** This, reaching no further than that caller's grants. */
+        public Place limitedTo(Identity caller, Topology topology) {
+            boolean limited = Access.refusal(caller, Need.everywhere(Right.HOLD), topology) != null;
+            return new Place(
+                    key, scope, person, reason, limited && !scope.device().isEmpty());
+        }
+
         /** Throws {@link IllegalArgumentException} if it is past a limit. */
         public Hold hold(String caller, long micros) {
             return checked(new Hold(
@@ -56,7 +76,8 @@ public sealed interface HoldRequest extends Request {
                     person.isEmpty() ? caller : person,
                     reason,
                     caller,
-                    Instant.EPOCH.plus(micros, ChronoUnit.MICROS)));
+                    Instant.EPOCH.plus(micros, ChronoUnit.MICROS),
+                    confined));
         }
 
         public String id() {

@@ -38,6 +38,9 @@ public enum Feature {
     /** Sign-on's settings say since when they hold, and no older session counts. */
     DATED_SIGN_ON(9),
 
+    /** A hold says whether its placer's grants were limited to regions. */
+    CONFINED_HOLDS(9),
+
     /** Long lists travel as changes and in pages. */
     BOUNDED_LISTS(9);
 

@@ -116,7 +116,8 @@ final class DeviceGuards {
                     HoldScope scope =
                             new HoldScope("", host.name(), hold.scope().device());
                     String id = new HoldRequest.Place(hold.id(), scope, hold.person(), hold.reason()).id();
-                    return new Hold(id, scope, hold.person(), hold.reason(), hold.caller(), hold.placed());
+                    return new Hold(
+                            id, scope, hold.person(), hold.reason(), hold.caller(), hold.placed(), hold.confined());
                 })
                 .toList();
     }

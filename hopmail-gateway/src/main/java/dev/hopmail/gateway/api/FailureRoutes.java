@@ -26,7 +26,7 @@ final class FailureRoutes {
             Route.bareOrder("/v1/agents/{agent}/retry", FailureRoutes::retry),
             Route.order("/v1/agents/{agent}/skip", call -> call.finish(call.order(Verb.SKIP, id(call)))),
             Route.order("/v1/agents/{agent}/resend", call -> call.finish(call.order(Verb.RESEND, id(call)))),
-            Route.get("/v1/retry", FailureRoutes::listFailed, "prefix", "type", "host", "error", "after"),
+            Route.get("/v1/retry", FailureRoutes::listFailed, "prefix", "type", "host", "region", "error", "after"),
             Route.post("/v1/retry", FailureRoutes::retryMany));
 
     record FailureView(
@@ -109,8 +109,12 @@ final class FailureRoutes {
     }
 
     private static void listFailed(Call call) {
-        var filter =
-                new Retries.Filter(call.query("prefix"), call.query("type"), call.query("host"), call.query("error"));
+        var filter = new Retries.Filter(
+                call.query("prefix"),
+                call.query("type"),
+                call.query("host"),
+                call.query("region"),
+                call.query("error"));
         Retries.Candidates found = Retries.find(call.client(), filter, call.query("after"));
         EntityTags tags = call.tags();
         List<Candidate> agents = found.agents().stream()

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -8,6 +9,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.depot.state.Health;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ public final class Retries {
     public static final int PAGE = 1_000;
 
     /** Each part may be empty, and then matches anything. {@code error} is text that the failure's message contains. */
-    public record Filter(String prefix, String type, String host, String error) {}
+    public record Filter(String prefix, String type, String host, String region, String error) {}
 
     /** How one retry ended. */
     public enum Outcome {
@@ -51,7 +53,11 @@ public final class Retries {
     public static Candidates find(ClientNode client, Filter filter, String after) {
 
         List<AgentInfo> paused = Operator.await(client.agents(new ServerRequest.ListAgents(
-                after, PAGE, filter.prefix(), filter.type(), filter.host(), AgentInfo.Phase.PAUSED)));
+                after,
+                PAGE,
+                new AgentFilter(filter.prefix(), filter.type(), filter.host(), filter.region(), Map.of()),
+                AgentInfo.Phase.PAUSED,
+                false)));
         return new Candidates(
                 paused.stream()
                         .filter(agent -> !Health.isOrder(agent.problem())

@@ -4,6 +4,9 @@ import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Outcome;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -27,6 +30,16 @@ class TrueRefusalsTest extends GrantedGrid {
 
         assertThatThrownBy(() -> grid.await(Revocation.ofPolicy(ana, ana.call(ClusterMap.ROSTER, leave))))
                 .hasMessageContaining("is recorded, but you may no longer ask");
+    }
+
+    @Test
+    void aRegionsHoldStopsASharedDeviceOnlyThere() {
+        grid.shared = true;
+        grant("user:ana", "hold", near, "");
+        HoldStatus held = grid.await(person("ana").hold(new HoldScope(near, "", "tie"), "", "work"));
+
+        assertStopped(closeAt("host-1"), held.hold().id());
+        assertThat(closeAt(elsewhere).status()).isEqualTo(Outcome.Status.CONFIRMED);
     }
 
     @Test

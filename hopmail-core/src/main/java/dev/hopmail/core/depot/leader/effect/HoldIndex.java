@@ -63,7 +63,7 @@ final class HoldIndex {
      * The label of a hold that stops a command which was recorded under that version of the book, or null.
      *
      * @param region empty if it is not known
-     * @param shared a shared connector has the same device at every host, so it is held wherever its hold says that it is
+     * @param shared a shared connector has the same device at every host, so it is held wherever its hold says that it is, unless that is confined
      */
     @Nullable
     String stopping(String device, String region, String host, boolean shared, long book) {
@@ -123,7 +123,7 @@ final class HoldIndex {
         String device = HoldScope.fold(scope.device());
         byScope.merge(new HoldScope(scope.region(), scope.host(), device), stop, HoldIndex::later);
         byScope.merge(new HoldScope(UNKNOWN, scope.host(), device), stop, HoldIndex::later);
-        if (!scope.device().isEmpty()) {
+        if (!scope.device().isEmpty() && !stop.hold().confined()) {
             byScope.merge(new HoldScope(UNKNOWN, UNKNOWN, device), stop, HoldIndex::later);
         }
     }
