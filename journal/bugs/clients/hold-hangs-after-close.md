@@ -1,13 +1,13 @@
-# A call about holds hung once its client was closed
+# A hold hung after its client was closed
 
-**Found by** a model tester of 0.7.0, with the fault script of this name.
+**Found by.** A model tester of 0.7.0.
 
-**How it showed.** One thread waited in `hold`, `holds` or `releaseHold`, and another closed the client. The future never ended.
+**How it showed.** The futures of `hold`, `holds` and `releaseHold` never completed.
 
-**Cause.** The call polled with a timer, and a closed client runs none.
+**Cause.** They polled by a timer, on a thread that the closing stops.
 
-**Fix.** It waits with `Calls.sleep`, which a close wakes. The call then answers with what it has heard.
+**Fix.** They use `Calls.sleep`, which ends at the closing too.
 
-**Test.** The script.
+**Test.** `faults/clients/hold-hangs-after-close`.
 
 **Cost.** None.

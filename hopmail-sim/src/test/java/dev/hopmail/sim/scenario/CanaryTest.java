@@ -341,6 +341,17 @@ class CanaryTest {
     }
 
     @Test
+    void aNewLeaderCallsNoRoundCleanAtFirst() {
+        start(BRIEF);
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        giveTurns(3);
+
+        rig.until(() -> canaries.latest().detail().contains("before its election"));
+        assertThat(canaries.latest().share()).isEqualTo(30);
+        rig.until(() -> canaries.latest().share() == 60);
+    }
+
+    @Test
     void aSilentDepotHoldsTheStep() {
         start(BRIEF);
         Runnable hear = rig.drop(frame -> frame instanceof RosterFrame.CanaryHealth health && health.turns() == 0);
