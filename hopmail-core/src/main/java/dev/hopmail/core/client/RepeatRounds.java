@@ -36,19 +36,20 @@ final class RepeatRounds {
         }
         long wait = allowedAt.getOrDefault(home, env.nanos()) - env.nanos();
         if (wait > 0) {
-            env.schedule(wait, () -> run(home));
+            env.schedule(wait, () -> run(home, 2));
         } else {
-            run(home);
+            run(home, 1);
         }
     }
 
-    private void run(int home) {
+    /** A round that was put off shows that elections keep coming, so the next is {@code spacing} times as far off. */
+    private void run(int home, int spacing) {
         if (lag.behind(env.nanos())) {
             // Most of the calls may have answers that it has yet to read.
-            env.schedule(RECHECK_NANOS, () -> run(home));
+            env.schedule(RECHECK_NANOS, () -> run(home, spacing));
             return;
         }
-        allowedAt.put(home, env.nanos() + calls.getAsInt() * NANOS_FOR_EACH_CALL);
+        allowedAt.put(home, env.nanos() + NANOS_FOR_EACH_CALL * spacing * calls.getAsInt());
         Objects.requireNonNull(putOff.remove(home)).run();
     }
 }

@@ -385,6 +385,7 @@ public record ClusterMap(
      * @param leaving former members, which keep running until the log has committed their removal
      * @param joining members that are not yet known to vote
      * @param unused true only of a depot that has never been given a host. It holds nothing, so nobody need wait for it.
+     * @param former servers that left it with no other such group. They are still for groups of its kind, and are no spares
      */
     public record Group(
             int id,
@@ -393,7 +394,8 @@ public record ClusterMap(
             List<String> founders,
             List<String> leaving,
             @Since(5) List<String> joining,
-            @Since(UNUSED_LEVEL) boolean unused) {
+            @Since(UNUSED_LEVEL) boolean unused,
+            @Since(9) List<String> former) {
         public static final int UNUSED_LEVEL = 7;
 
         public Group(
@@ -403,7 +405,7 @@ public record ClusterMap(
                 List<String> founders,
                 List<String> leaving,
                 List<String> joining) {
-            this(id, kind, members, founders, leaving, joining, false);
+            this(id, kind, members, founders, leaving, joining, false, List.of());
         }
 
         public Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving) {
@@ -432,16 +434,25 @@ public record ClusterMap(
             List<String> come = next.stream()
                     .filter(server -> joining.contains(server) || !members.contains(server))
                     .toList();
-            return new Group(id, kind, next, founders, gone, come, unused);
+            return new Group(id, kind, next, founders, gone, come, unused, former);
         }
 
         /** This group once its log's configuration is exactly its members. */
         public Group settled() {
-            return new Group(id, kind, members, founders, List.of(), List.of(), unused);
+            return new Group(id, kind, members, founders, List.of(), List.of(), unused, former);
         }
 
         public Group withUnused(boolean nowUnused) {
-            return new Group(id, kind, members, founders, leaving, joining, nowUnused);
+            return new Group(id, kind, members, founders, leaving, joining, nowUnused, former);
+        }
+
+        public Group withFormer(List<String> servers) {
+            return new Group(id, kind, members, founders, leaving, joining, unused, servers);
+        }
+
+        /** Every server that it shows to be for groups of its kind, whether or not that holds one now. */
+        public Stream<String> pool() {
+            return Stream.of(members, leaving, founders, former).flatMap(List::stream);
         }
 
         /** Its name for people, such as {@code depot 5}. */

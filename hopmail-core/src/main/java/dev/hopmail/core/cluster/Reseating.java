@@ -161,7 +161,9 @@ public final class Reseating {
     private Set<String> serversOf(Predicate<Group> which) {
         return site.groups().stream()
                 .filter(which)
-                .flatMap(group -> group.members().stream())
+                .flatMap(Group::pool)
+                .filter(name ->
+                        site.servers().stream().anyMatch(server -> server.name().equals(name)))
                 .collect(Collectors.toSet());
     }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -33,6 +34,7 @@ public final class Reshaper {
     private final Set<String> homeServers = new HashSet<>();
     private final Set<String> depotServers = new HashSet<>();
     private final boolean homesApart;
+    private BiPredicate<String, Group> fits = (_, _) -> true;
     private String obstacle = "";
 
     /** Only servers that are {@code up} get members, and {@code unfit} ones only where a group cannot change its size without them. */
@@ -46,9 +48,16 @@ public final class Reshaper {
         for (Group group : map.groups()) {
             groups.put(group.id(), group);
             group.members().forEach(member -> load.merge(member, 1, Integer::sum));
-            (group.kind() == Kind.HOME ? homeServers : depotServers).addAll(group.members());
+            (group.kind() == Kind.HOME ? homeServers : depotServers)
+                    .addAll(group.pool().toList());
         }
         homesApart = Collections.disjoint(homeServers, depotServers);
+    }
+
+    /** Gives a server no group that it has no memory for. */
+    public Reshaper within(BiPredicate<String, Group> memory) {
+        fits = memory;
+        return this;
     }
 
     /**
@@ -242,6 +251,7 @@ public final class Reshaper {
                 .filter(server -> up.contains(server.name())
                         && !members.contains(server.name())
                         && !map.retiring().contains(server.name())
+                        && fits.test(server.name(), group)
                         && !(homesApart && otherKind.contains(server.name())));
     }
 

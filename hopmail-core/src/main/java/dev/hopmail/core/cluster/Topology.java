@@ -32,7 +32,11 @@ public final class Topology {
     private final Map<Integer, Long> unchangedSince;
 
     public Topology(ClusterMap map) {
-        this(map, new ServerIndex(map), new HostIndex(HostIndex.EMPTY, map.hosts(), map.version()), new HashMap<>());
+        this(
+                map,
+                new ServerIndex(map, null),
+                new HostIndex(HostIndex.EMPTY, map.hosts(), map.version()),
+                new HashMap<>());
         noteChanged();
     }
 
@@ -76,8 +80,8 @@ public final class Topology {
         if (sameServers && sameSettings) {
             return new Topology(nextMap, index, nextHosts, unchangedSince);
         }
-        Topology next =
-                new Topology(nextMap, sameServers ? index : new ServerIndex(nextMap), nextHosts, new HashMap<>());
+        Topology next = new Topology(
+                nextMap, sameServers ? index : new ServerIndex(nextMap, index), nextHosts, new HashMap<>());
         if (sameSettings && gone.isEmpty() && next.index.revokedServers.equals(index.revokedServers)) {
             unchangedSince.forEach((depot, since) -> {
                 if (serversOf(depot).equals(next.serversOf(depot))) {
@@ -248,9 +252,24 @@ public final class Topology {
         return index.groupsByServer.getOrDefault(server, 0);
     }
 
-    /** How many servers are members of depots. */
+    /** A version of the map from which on that group has not changed. */
+    public long unchangedSince(int group) {
+        return index.groupsSince.getOrDefault(group, map.version());
+    }
+
+    /** How many servers are {@linkplain #isForDepots for depots}. */
     public int serversWithDepots() {
-        return index.depotsByServer.size();
+        return index.forDepots.size();
+    }
+
+    /** Whether that server has ever been given a depot. One that loses its last for being slow is still for them. */
+    public boolean isForDepots(String server) {
+        return index.forDepots.contains(server);
+    }
+
+    /** Whether that server has never been given a group. */
+    public boolean isSpare(String server) {
+        return !index.inService.contains(server);
     }
 
     /** The depots of which that server is a member. */

@@ -265,6 +265,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public boolean strained() {
+        return Objects.requireNonNull(leader).admission().strained();
+    }
+
+    @Override
     public Iterator<byte[]> briefing() {
         return hints.pieces();
     }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A member's part in backups. One that is slow costs it a bounded amount of disk, and one that is dead nothing. */
 final class BackupDesk {
@@ -29,6 +30,9 @@ final class BackupDesk {
     private final CutNumber cut;
     private final Freeze freeze;
     private final Map<Link, Long> lastReads = new HashMap<>();
+    /** When a backup last needed what no other member could give it, or null. */
+    @Nullable
+    Long neededAt;
 
     BackupDesk(GroupContext<?> context, ReplicatedLog log, GroupState state, CutNumber cut, Freeze freeze) {
         this.freeze = freeze;
@@ -56,6 +60,11 @@ final class BackupDesk {
                     Release.firstOf(level).name());
             reply.accept(new ServerAnswer.Refused(Problem.CONFLICT, why));
             return;
+        }
+        if (request instanceof BackupRequest.KeepLog
+                || request instanceof BackupRequest.PinLog
+                || request instanceof BackupRequest.ReadSnapshot) {
+            neededAt = context.env().nanos();
         }
         switch (request) {
             case BackupRequest.RaiseCut(long atLeast) -> {

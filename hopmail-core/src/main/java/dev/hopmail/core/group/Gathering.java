@@ -102,9 +102,9 @@ public final class Gathering {
         return now - reviewedAt >= REVIEW_NANOS;
     }
 
-    /** {@code busyNanos} is as {@code Env.busyNanos}, and {@code behind} as {@link Service#behind}. */
-    void review(long now, long busyNanos, boolean behind, int hosts, int groups) {
-        boolean full = behind || busyNanos - busyNanosThen > FULL * (now - reviewedAt);
+    /** {@code busyNanos} is as {@code Env.busyNanos}, and {@code strained} as {@link Service#strained}. */
+    void review(long now, long busyNanos, boolean strained, int hosts, int groups) {
+        boolean full = strained || busyNanos - busyNanosThen > FULL * (now - reviewedAt);
         busyNanosThen = busyNanos;
         double most = Math.clamp((double) Tuning.MOST_GATHER_MILLIS / tuning.gatherMillis(), 1, MOST_STRETCH);
         stretch = Math.clamp(stretch * (full ? LENGTHENING : SHORTENING), 1, most);

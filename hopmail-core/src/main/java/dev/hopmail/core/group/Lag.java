@@ -8,6 +8,7 @@ final class Lag {
     private static final int TRAIL = 4;
     private static final int PATIENCE = 25;
     // One that has just started, joined or been out of touch may still be fetching the log, which fills any line.
+    // Its patience counts from when it last came closer.
     private static final int NEWCOMERS_PATIENCE = 600;
     // The first reports after an outage may be as old as its own log.
     private static final int KEEPING_UP = 10;
@@ -20,12 +21,14 @@ final class Lag {
     private long reviewedAt;
     private int keptUpFor;
     private boolean hasKeptUp;
+    private long leastDistance = Long.MAX_VALUE;
+    private int pieces;
     private int score;
     private boolean lasting;
     private boolean behind;
 
-    /** Called once in each {@link Tenure#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced. */
-    void review(long ownIndex, long othersIndex, boolean outclassed, long now) {
+    /** Called once in each {@link Tenure#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced, and {@code ReplicatedLog.mostPieces}. */
+    void review(long ownIndex, long othersIndex, int mostPieces, boolean outclassed, long now) {
         if (othersIndex == 0) {
             // Reports come unevenly over a full line.
             return;
@@ -33,6 +36,7 @@ final class Lag {
         if (now - reviewedAt > OUTAGE_NANOS) {
             keptUpFor = 0;
             hasKeptUp = false;
+            leastDistance = Long.MAX_VALUE;
         }
         reviewedAt = now;
         othersIndexes.add(othersIndex);
@@ -41,12 +45,17 @@ final class Lag {
         hasKeptUp |= keptUpFor == KEEPING_UP;
         int patience = WEIGHT * (hasKeptUp ? PATIENCE : NEWCOMERS_PATIENCE);
         score = Math.clamp(score + (behind && outclassed ? (long) WEIGHT : -1L), 0, patience);
+        if (!hasKeptUp && (mostPieces > pieces || othersIndex - ownIndex < leastDistance)) {
+            leastDistance = othersIndex - ownIndex;
+            score = 0;
+        }
+        pieces = mostPieces;
         lasting = score == patience || (lasting && score > 0);
     }
 
     /** Called in place of {@link #review} while it leads, when it is behind nobody. */
     void leads(long ownIndex, long now) {
-        review(ownIndex, ownIndex, false, now);
+        review(ownIndex, ownIndex, 0, false, now);
     }
 
     /** Whether it has long been behind, and still is. */

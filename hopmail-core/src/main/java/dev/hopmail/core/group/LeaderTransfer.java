@@ -180,6 +180,7 @@ final class LeaderTransfer {
         lag.review(
                 log.syncedIndex(),
                 tenure.othersSyncedIndex(),
+                log.mostPieces(),
                 !why.isEmpty(),
                 context.env().nanos());
         // The roster's log comes in bursts, such as a deploy's jar, which say nothing of what a server can keep up

@@ -46,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -218,7 +219,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             gathering.review(
                     env.nanos(),
                     env.busyNanos(),
-                    leading && service.behind(),
+                    leading && service.strained(),
                     topology.district(group).size(),
                     leaders.groups().size());
         }
@@ -503,6 +504,16 @@ public final class Member<R> implements Node, GroupContext<R> {
                 label(),
                 server + " counts on an operator's word" + (acceptLoss ? ", accepting loss" : ""));
         return new ServerAnswer.Done();
+    }
+
+    /** When a backup last needed this very member. Only on its thread. */
+    public Optional<Long> neededByBackupAt() {
+        return Optional.ofNullable(backups.neededAt);
+    }
+
+    /** As {@link ReplicatedLog#copiedBytes}, and only on this member's thread. */
+    public long copiedBytes() {
+        return log.copiedBytes();
     }
 
     /** Only on this member's thread. */

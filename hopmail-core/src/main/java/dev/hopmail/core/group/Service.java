@@ -78,6 +78,11 @@ public interface Service<R> {
         return false;
     }
 
+    /** Whether it is {@link #behind}, and work waits at this very moment. */
+    default boolean strained() {
+        return false;
+    }
+
     /** What the next leader would otherwise have to find out, in small pieces. No promise may rest on it. */
     default Iterator<byte[]> briefing() {
         return Collections.emptyIterator();

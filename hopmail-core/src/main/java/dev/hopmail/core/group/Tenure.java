@@ -41,6 +41,7 @@ final class Tenure {
     private int soundIntervals;
 
     private boolean hasLeft;
+    private boolean ledSinceLeaving;
     private long leftAt;
     private long restNanos;
     private String whyLeft = "";
@@ -89,9 +90,9 @@ final class Tenure {
         if (!first.equals(lastFirst)) {
             // The roster has chosen it, perhaps because of the backlog.
             fitFor.computeIfPresent(first, (_, count) -> count >= RETURN_PATIENCE ? BEHIND_PATIENCE : count);
-            if (lastFirst.equals(self) && !hasLeft) {
-                // The roster found it slow, so a stall when it leads again is a relapse.
-                leftForSlowness("", now);
+            if (lastFirst.equals(self) && (!hasLeft || slowScore > 0)) {
+                // A spell counts the same whether the roster or this member notices it first.
+                leftForSlowness("the roster found it slow", now);
             }
             lastFirst = first;
         }
@@ -204,6 +205,10 @@ final class Tenure {
 
     /** A server may bear a follower's load and not a leader's, so each relapse triples the time until the next try. */
     void leftForSlowness(String why, long now) {
+        if (hasLeft && !ledSinceLeaving) {
+            return;
+        }
+        ledSinceLeaving = false;
         boolean relapse = hasLeft && now - leftAt < restNanos + LONGEST_REST_NANOS;
         restNanos = relapse ? Math.clamp(3 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
         hasLeft = true;
@@ -218,6 +223,7 @@ final class Tenure {
 
     /** What was true of a follower says little of a leader. */
     void tookOffice() {
+        ledSinceLeaving = true;
         slowScore = 0;
         soundIntervals = 0;
         intervalsInOffice = 0;

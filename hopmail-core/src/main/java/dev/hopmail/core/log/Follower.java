@@ -32,6 +32,7 @@ final class Follower implements Role {
 
     private long leastMissing = Long.MAX_VALUE;
     private long gainedAt;
+    private int mostPieces;
 
     private boolean ackDue;
     private long ackedAt;
@@ -55,9 +56,12 @@ final class Follower implements Role {
             heard();
             append(append);
             noteGain();
+            replica.copiedBytes += fetching() ? LogEntry.bytes(append.entries()) : 0;
         } else if (frame instanceof SnapshotPiece piece) {
             heard();
             gainedAt = heardAt;
+            mostPieces = Math.max(mostPieces, piece.number());
+            replica.copiedBytes += leastMissing > 0 ? SnapshotTransfer.PIECE_BYTES : 0;
             install(piece);
         } else if (frame instanceof LogFrame.PiecesSent sent) {
             if (readyFor(sent.snapshot())) {
@@ -190,6 +194,11 @@ final class Follower implements Role {
     @Override
     public boolean fetching() {
         return leastMissing > 0 && replica.now() - gainedAt < 2 * silenceMillis;
+    }
+
+    @Override
+    public int mostPieces() {
+        return mostPieces;
     }
 
     private void install(SnapshotPiece piece) {

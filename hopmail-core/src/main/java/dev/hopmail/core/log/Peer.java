@@ -45,6 +45,9 @@ final class Peer {
     private long applied;
     private long heardAt = LONG_AGO;
 
+    /** Whether it has yet to catch up, since it started or was reached. */
+    private boolean copying = true;
+
     private int attempt;
     private boolean probing;
     private boolean reading;
@@ -137,6 +140,7 @@ final class Peer {
         if (itsBoot != boot) {
             // It may have come back with less than it acknowledged.
             boot = itsBoot;
+            copying = true;
             verified = false;
             disk = DiskOrigin.OWN;
             match = 0;
@@ -160,6 +164,7 @@ final class Peer {
             }
         } else if (frame instanceof PiecesWritten written && written.attempt() == attempt && transfer != null) {
             transfer.written(written.count());
+            replica.copiedBytes += copying ? SnapshotTransfer.PIECE_BYTES : 0;
             windowBytes = Math.min(windowBytes + SnapshotTransfer.PIECE_BYTES, replica.tuning.windowBytes());
         } else if (frame instanceof LogFrame.PiecesLost lost && lost.attempt() == attempt && transfer != null) {
             transfer.lost(lost);
@@ -172,6 +177,7 @@ final class Peer {
         disk = ack.disk();
         match = Math.max(match, ack.match());
         applied = Math.max(applied, ack.applied());
+        copying &= match < log.commit();
         if (ack.verified()) {
             verifiedMatch = Math.max(verifiedMatch, ack.match());
         }
@@ -255,6 +261,7 @@ final class Peer {
 
     /** What was in flight is lost. The next heartbeat finds out how much; one at once would redial in a loop. */
     void linkClosed() {
+        copying = true;
         if (transfer == null && !probing) {
             startOver(next);
         }
@@ -387,6 +394,7 @@ final class Peer {
         send(next - 1, entries);
         entriesSentAt = sentAt;
         long bytes = LogEntry.bytes(entries);
+        replica.copiedBytes += copying && next <= log.commit() ? bytes : 0;
         next += entries.size();
         largeThrough = largeThrough == UNREAD ? next - 1 : largeThrough;
         inFlight.add(new InFlight(next - 1, bytes));

@@ -199,6 +199,16 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public long copiedBytes() {
+        return replica().copiedBytes;
+    }
+
+    @Override
+    public int mostPieces() {
+        return replica().role().mostPieces();
+    }
+
+    @Override
     public Landmark landmark() {
         return asLeader().landmark();
     }

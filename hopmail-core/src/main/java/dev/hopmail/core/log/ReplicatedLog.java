@@ -94,6 +94,12 @@ public interface ReplicatedLog {
     /** The last entry that is on this member's disk. */
     long syncedIndex();
 
+    /** About what it has sent or received, since it started, to bring a member that is new or was away up to the log. */
+    long copiedBytes();
+
+    /** The furthest that any snapshot from its present leader has come. One that begins again adds nothing until it gets further. */
+    int mostPieces();
+
     /** The last entry applied. Only while the state machine has been told that it leads, as are the next six. */
     Landmark landmark();
 

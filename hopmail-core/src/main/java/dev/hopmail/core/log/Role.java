@@ -57,6 +57,11 @@ sealed interface Role permits Follower, Candidate, Leader {
         return false;
     }
 
+    /** As {@link ReplicatedLog#mostPieces}. */
+    default int mostPieces() {
+        return 0;
+    }
+
     /** The last index that it does not expect to send to anyone. */
     default long sentThrough() {
         return Long.MAX_VALUE;

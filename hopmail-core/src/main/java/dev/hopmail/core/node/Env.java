@@ -97,6 +97,11 @@ public interface Env extends Executor {
     /** Writes a line in the process's log. The caller bounds the rate. */
     default void log(String line) {}
 
+    /** Reports a bug that need not end the process. Tests fail on it all the same. */
+    default void survived(RuntimeException bug) {
+        throw bug;
+    }
+
     /** Runs a task on the node's thread, later. */
     void schedule(long delayNanos, Runnable task);
 

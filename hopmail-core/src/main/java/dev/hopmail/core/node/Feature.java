@@ -41,6 +41,9 @@ public enum Feature {
     /** A hold says whether its placer's grants were limited to regions. */
     CONFINED_HOLDS(9),
 
+    /** The roster knows what each server holds and is for, and keeps the planner's doings apart from the audit trail of operators. */
+    MOVES_BY_ROOM(9),
+
     /** Long lists travel as changes and in pages. */
     BOUNDED_LISTS(9);
 

@@ -9,10 +9,12 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.placement.Rooms;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -25,10 +27,17 @@ public final class Decision {
     public final long micros;
     public final List<RosterRecord> records = new ArrayList<>();
 
+    public final Rooms rooms;
+
     private final Set<Integer> formed;
 
     /** {@code formed} has the groups that are known to have a log. */
     Decision(RosterState state, Set<Integer> formed, String caller, long micros) {
+        this(state, formed, new Rooms(state, _ -> Optional.empty()), caller, micros);
+    }
+
+    Decision(RosterState state, Set<Integer> formed, Rooms rooms, String caller, long micros) {
+        this.rooms = rooms;
         this.formed = formed;
         this.state = state;
         this.caller = caller;
@@ -37,7 +46,7 @@ public final class Decision {
 
     /** A decision for another caller, against the same state. */
     Decision forCaller(String other) {
-        return new Decision(state, formed, other, micros);
+        return new Decision(state, formed, rooms, other, micros);
     }
 
     /** Drops its records, and words the refusal. */
@@ -50,6 +59,12 @@ public final class Decision {
     /** Adds a change to the map, unless the map that it leads to is inconsistent or unsafe. */
     public void edit(RosterRecord.Edited edit) {
         repair(edit, Set.of());
+    }
+
+    /** The same, for moves that nobody needs, and that must therefore leave no server short of memory. */
+    public void moveByChoice(List<ClusterMap.Group> groups) {
+        rooms.require(groups, Rooms.Fit.AMPLE);
+        edit(new RosterRecord.Edited(List.of(), groups, List.of(), List.of(), List.of()));
     }
 
     /** The same, for a change that replaces members in those regions, which then do not count for the spread. */
@@ -67,6 +82,7 @@ public final class Decision {
                                 + ", on any machines at their addresses");
             }
         }
+        rooms.require(edit.groups(), Rooms.Fit.TIGHT);
         records.add(edit);
         edit.groups().forEach(this::passOnDisplacedLead);
     }

@@ -18,7 +18,6 @@ import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,17 +31,18 @@ public final class HostChanges {
     private final ClusterMap map;
     private final Topology topology;
 
-    /** The running servers that hold depots now. Spares and the homes' own servers get no new ones. */
+    /** The running servers that are for depots. Spares and the homes' own servers get no new ones. */
     private final List<Server> depotServers;
 
     public HostChanges(Decision decision, Set<String> up) {
         this.decision = decision;
         this.map = decision.state.map();
         this.topology = decision.state.topology();
-        Set<String> inUse = new HashSet<>();
-        topology.depots().forEach(depot -> inUse.addAll(topology.members(depot)));
         this.depotServers = map.servers().stream()
-                .filter(server -> inUse.contains(server.name()) && up.contains(server.name()))
+                .filter(server -> topology.isForDepots(server.name()) && up.contains(server.name()))
+                .filter(server -> !topology.depotsOn(server.name()).isEmpty()
+                        || !(map.retiring().contains(server.name())
+                                || decision.state.shuns(server.name(), decision.micros)))
                 .toList();
     }
 

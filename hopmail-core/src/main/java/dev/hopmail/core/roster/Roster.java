@@ -29,6 +29,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.placement.Balancer;
 import dev.hopmail.core.roster.placement.Reshaping;
+import dev.hopmail.core.roster.placement.Rooms;
 import dev.hopmail.core.roster.placement.Shares;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -417,6 +418,10 @@ public final class Roster implements Service<RosterRecord> {
                 _ -> {}));
     }
 
+    private void advise(String part, Consumer<Decision> round) {
+        decideAlone(decision -> balancer.advise(part, decision, round));
+    }
+
     private void enqueue(Task task) {
         if (queue.size() >= MOST_QUEUED) {
             task.reply()
@@ -436,7 +441,11 @@ public final class Roster implements Service<RosterRecord> {
     private void decideTask(Task task) {
         deciding = true;
         Decision decision = new Decision(
-                state, watchers.formed, task.caller(), context.env().micros());
+                state,
+                watchers.formed,
+                new Rooms(state, watchers::memoryOf),
+                task.caller(),
+                context.env().micros());
         Supplier<Answer> answer = decideOrRefuse(task, decision);
         Runnable reply = () -> task.reply().accept(answer.get());
         Runnable finish = () -> {
@@ -650,13 +659,13 @@ public final class Roster implements Service<RosterRecord> {
         upgrades.reported(state, link.peer(), link.peerRelease());
         watchers.formed.addAll(watch.formed());
         link.send(new RosterFrame.Pulse(true, state.version(), null));
-        if (!watch.settled().isEmpty()) {
-            decideAlone(decision -> {
-                // A report made under an older map may be about other members than the group has now.
-                if (state.map().version() == watch.have().version()) {
-                    new ServerChanges(decision).settle(watch.settled());
-                }
-            });
+        List<Integer> settled = watch.settled().stream()
+                .filter(id -> state.founded()
+                        && Stream.ofNullable(state.topology().group(id)).noneMatch(watchers::awaitsBackup))
+                .toList();
+        if (!settled.isEmpty()) {
+            decideAlone(decision -> new ServerChanges(decision)
+                    .settle(settled, watch.have().version(), context.env().levels()));
         }
     }
 
@@ -727,19 +736,22 @@ public final class Roster implements Service<RosterRecord> {
         enqueue(new Task(
                 SELF,
                 decision -> {
-                    balancer.review(decision, watchers.working(), watchers.formed);
+                    balancer.advise(
+                            "balancing",
+                            decision,
+                            round -> balancer.review(round, watchers.working(), watchers.formed));
                     return () -> DONE;
                 },
                 _ -> {},
                 false));
         if (reshaping.due(map, watchers.working(), reviewedNanos)) {
-            decideAlone(decision -> Reshaping.startMoves(decision, watchers.working(), balancer.unfit()));
+            advise("reshaping", decision -> Reshaping.startMoves(decision, watchers.working(), balancer.unfit()));
         }
         if (Refounding.mayBeDue(state, watchers)) {
             decideAlone(decision -> new Refounding(decision, watchers).replaceOneFounder());
         }
         if (!state.owed.isEmpty()) {
-            decideAlone(decision -> new Shares(decision).moveOne(watchers.working()));
+            advise("sharing", decision -> new Shares(decision).moveOne(watchers.working()));
         }
         for (ClusterMap.Server server : map.servers()) {
             if (map.replaceAfterSeconds() > 0

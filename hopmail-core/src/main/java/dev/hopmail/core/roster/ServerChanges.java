@@ -10,6 +10,8 @@ import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
@@ -152,7 +154,9 @@ public final class ServerChanges {
                 Server heir = spreader.ranked(poolOf.apply(group), others).stream()
                         .min(Comparator.<Server, Boolean>comparing(server -> others.stream()
                                         .anyMatch(other -> other.machine().equals(server.machine())))
-                                .thenComparingInt(server -> rules.misplaced(group.id(), replacing(group, old, server))))
+                                .thenComparingInt(server -> rules.misplaced(group.id(), replacing(group, old, server)))
+                                .thenComparing(server -> decision.rooms.fit(server.name(), group, moved))
+                                .thenComparing(server -> decision.state.shuns(server.name(), decision.micros)))
                         .orElseThrow(() -> new HopmailException(
                                 Problem.CONFLICT,
                                 "no other running server with a working disk can take " + name + "'s place in "
@@ -202,13 +206,19 @@ public final class ServerChanges {
         return !heir.equals(old) && !map.retiring().contains(heir.name());
     }
 
-    /** Ends those groups' moves, and with them the servers that have nothing left to hand over. */
-    void settle(List<Integer> ids) {
+    /**
+     * Ends those groups' moves, and with them the servers that have nothing left to hand over.
+     *
+     * @param version of the map that their leader had
+     */
+    void settle(List<Integer> ids, long version, Levels levels) {
         List<Group> settled = new ArrayList<>();
         Set<String> busy = new HashSet<>();
         for (Group group : map.groups()) {
-            if (group.moving() && ids.contains(group.id())) {
-                settled.add(group.settled());
+            // A report from before the group's last change may be about other members than it has now.
+            boolean current = topology.unchangedSince(group.id()) <= version && version <= map.version();
+            if (group.moving() && ids.contains(group.id()) && current) {
+                settled.add(group.settled().withFormer(levels.has(Feature.MOVES_BY_ROOM) ? former(group) : List.of()));
             } else {
                 busy.addAll(group.leaving());
             }
@@ -224,6 +234,19 @@ public final class ServerChanges {
         decision.records.add(new RosterRecord.Edited(List.of(), settled, List.of(), List.of(), revoked));
         done.forEach(
                 name -> decision.audit("server removed", name, "its groups have moved and its identity is revoked"));
+    }
+
+    /** Those that have left that group, and that no other shows to be for its kind. */
+    private List<String> former(Group group) {
+        Set<String> shown = new HashSet<>(map.retiring());
+        map.groups().stream()
+                .filter(other -> other.kind() == group.kind())
+                .flatMap(other -> Stream.concat(other.members().stream(), other.founders().stream()))
+                .forEach(shown::add);
+        return Stream.concat(group.former().stream(), group.leaving().stream())
+                .distinct()
+                .filter(name -> !shown.contains(name) && topology.server(name) != null)
+                .toList();
     }
 
     /** Has a spare replace a server that stays down, unless one of its groups lacks the majority that a move needs. */
@@ -244,6 +267,7 @@ public final class ServerChanges {
         List<Server> spares = map.servers().stream()
                 .filter(server ->
                         up.contains(server.name()) && !used.contains(server.name()) && canInherit(server, old))
+                .filter(server -> !decision.state.shuns(server.name(), decision.micros))
                 .sorted(Comparator.<Server, Boolean>comparing(
                                 server -> !server.region().equals(old.region()))
                         .thenComparingInt(server -> misplaced(old, server)))

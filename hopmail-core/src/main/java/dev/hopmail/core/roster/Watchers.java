@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -67,6 +68,8 @@ final class Watchers {
 
         boolean open = true;
         boolean diskFails;
+        RosterFrame.@Nullable Memory memory;
+        List<Integer> backedUp = List.of();
 
         Watcher(Link link, long advancedNanos) {
             this.link = link;
@@ -92,6 +95,8 @@ final class Watchers {
         byServer.put(link.peer().name(), watcher);
         watcher.heardNanos = env.nanos();
         watcher.diskFails = watch.diskFails();
+        watcher.memory = watch.memory();
+        watcher.backedUp = watch.backedUp();
         watcher.namedVersion = have.version();
         // A heartbeat may have crossed the map on its way, so only a lasting lag means that the map was lost.
         boolean lost = env.nanos() - watcher.sentNanos > RESEND_NANOS && link.backlogBytes() == 0;
@@ -99,6 +104,23 @@ final class Watchers {
             watcher.base = have;
             watcher.sentVersion = lost ? have.version() : Math.max(watcher.sentVersion, have.version());
         }
+    }
+
+    /** Whether a backup may still need a member that is leaving that group. A new leader takes a moment to hear. */
+    boolean awaitsBackup(ClusterMap.Group group) {
+        return group.leaving().stream().anyMatch(server -> {
+            Watcher watcher = byServer.get(server);
+            return watcher == null
+                    ? !complete()
+                    : silentNanos(server) < UP_NANOS && watcher.backedUp.contains(group.id());
+        });
+    }
+
+    /** Empty unless that server runs. */
+    Optional<RosterFrame.Memory> memoryOf(String server) {
+        return Optional.ofNullable(byServer.get(server))
+                .filter(_ -> silentNanos(server) < UP_NANOS)
+                .map(watcher -> watcher.memory);
     }
 
     void closed(Link link) {

@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Samples;
 import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Peers;
+import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterFrame;
@@ -104,10 +105,11 @@ final class LineMonitor {
 
     void beat(Set<Integer> groups) {
         long now = env.nanos();
-        groups.forEach(group -> members.status(
-                group,
-                status -> env.execute(
-                        () -> surge.heard(group, status, status.leader().equals(server)))));
+        groups.forEach(group -> members.visit(group, member -> {
+            LogStatus status = member.logStatus();
+            long copied = member.copiedBytes();
+            env.execute(() -> surge.heard(group, status, copied, status.leader().equals(server)));
+        }));
         surge.beat(groups, fellows.values());
         // Any line loses a packet now and then.
         boolean lossy = fellows.values().stream()

@@ -6,6 +6,7 @@ import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.node.MemoryBudget;
 import java.util.function.Consumer;
 
 /** The members of groups that one server runs, as its {@link ServerSupervisor} controls them. Called on the supervisor's thread. */
@@ -15,6 +16,9 @@ public interface Members {
 
     /** What its members ask before they found a group. */
     FoundingPermit permit();
+
+    /** The heap that they share. */
+    MemoryBudget memory();
 
     /** Gives every running member a newer map. */
     void update(Topology topology);

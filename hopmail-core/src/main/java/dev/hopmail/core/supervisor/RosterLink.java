@@ -4,10 +4,13 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,7 @@ final class RosterLink {
     private final String server;
     private final Seen seen;
     private final Members members;
+    private final BackedUpGroups backedUp;
     private @Nullable Link link;
     private boolean leads;
     private boolean awaitingPulse;
@@ -34,6 +38,7 @@ final class RosterLink {
 
     RosterLink(Env env, String server, Seen seen, Members members) {
         this.members = members;
+        this.backedUp = new BackedUpGroups(env, server, members);
         this.seen = seen;
         this.env = env;
         this.server = server;
@@ -52,8 +57,25 @@ final class RosterLink {
         if (leads || !awaitingPulse) {
             awaitingPulse = true;
             link.send(new RosterFrame.Watch(
-                    topology.stamp(), settled, formed, seen.of(ClusterMap.ROSTER), members.diskFails()));
+                    topology.stamp(),
+                    settled,
+                    formed,
+                    seen.of(ClusterMap.ROSTER),
+                    members.diskFails(),
+                    memory(topology),
+                    backedUp.poll(topology)));
         }
+    }
+
+    private RosterFrame.@Nullable Memory memory(Topology topology) {
+        if (!env.levels().has(Feature.MOVES_BY_ROOM)) {
+            return null;
+        }
+        Map<Integer, Long> held = new TreeMap<>();
+        topology.map().groups().stream()
+                .filter(group -> group.runsOn(server))
+                .forEach(group -> held.put(group.id(), members.memory().heldBy(group.id())));
+        return new RosterFrame.Memory(members.memory().bytes(), held);
     }
 
     /**

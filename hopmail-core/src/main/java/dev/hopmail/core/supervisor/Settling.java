@@ -9,8 +9,11 @@ import dev.hopmail.core.node.FailoverHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Finds the groups that this server leads and whose change of membership has finished. */
 final class Settling {
@@ -19,7 +22,9 @@ final class Settling {
     private final Members members;
     private final Map<Integer, Sighting> sightings = new HashMap<>();
     private final Set<Integer> settled = new TreeSet<>();
-    private List<ClusterMap.Group> moving = List.of();
+    /** The moving groups of this server, each with the version since which it has not changed. */
+    private Map<Integer, Long> moving = Map.of();
+
     private long version;
 
     /** The first time that a leader's log had the wanted voters. They are committed once it has applied that far. */
@@ -31,30 +36,30 @@ final class Settling {
         this.members = members;
     }
 
-    /** Returns what earlier polls found under this very map, and asks again. */
+    /** Returns what earlier polls found of groups that have not changed since, and asks again. */
     List<Integer> poll(Topology topology) {
         long current = topology.map().version();
         if (current != version) {
             version = current;
-            sightings.clear();
-            settled.clear();
+            Map<Integer, Long> before = moving;
             moving = topology.map().groups().stream()
                     .filter(group -> group.moving() && group.members().contains(server))
-                    .toList();
+                    .map(ClusterMap.Group::id)
+                    .collect(Collectors.toMap(id -> id, topology::unchangedSince, Math::max, TreeMap::new));
+            sightings.keySet().removeIf(id -> !Objects.equals(before.get(id), moving.get(id)));
+            settled.retainAll(sightings.keySet());
         }
-        for (ClusterMap.Group group : moving) {
-            members.status(
-                    group.id(),
-                    status -> env.execute(() -> {
-                        if (current == version) {
-                            judge(group, topology.sites(), status);
-                        }
-                    }));
-        }
+        moving.forEach((id, since) -> members.status(
+                id,
+                status -> env.execute(() -> {
+                    if (since.equals(moving.get(id))) {
+                        judge(Objects.requireNonNull(topology.group(id)), since, topology.sites(), status);
+                    }
+                })));
         return List.copyOf(settled);
     }
 
-    private void judge(ClusterMap.Group group, Sites sites, LogStatus log) {
+    private void judge(ClusterMap.Group group, long since, Sites sites, LogStatus log) {
         FailoverHistory history = env.eras().failovers().history();
         Set<String> voters = Set.copyOf(log.voters());
         // A site that returns gets its votes all at once, so its other member may be the one that is waited for.
@@ -64,8 +69,8 @@ final class Settling {
         boolean whole =
                 log.learners().isEmpty() && voters.equals(Set.copyOf(sites.at(history.alone(), group.members())));
         if (!log.leader().equals(server)
-                // Until the log names this map, a leader with an older one could still bring a leaving server in.
-                || log.mapVersion() < version
+                // Until the log names such a map, a leader with an older one could still bring a leaving server in.
+                || log.mapVersion() < since
                 || !(whole || atOneSite)) {
             sightings.remove(group.id());
             settled.remove(group.id());

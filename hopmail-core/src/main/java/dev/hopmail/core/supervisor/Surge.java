@@ -11,7 +11,8 @@ import java.util.Set;
 
 /**
  * Whether a queue on a server's lines is its load's doing, and so would follow a leader wherever it went. It is if it came
- * with more load than the lines carried before, and most other servers carry clearly less.
+ * with more load than the lines carried before, and most other servers carry clearly less. It always is while a member is
+ * being copied, which fills any line.
  */
 final class Surge {
     // In beats: how long the logs' growth is summed, and how long its effect on the lines may take to show or to pass.
@@ -30,6 +31,9 @@ final class Surge {
     private final List<Long> appendedByBeat = new ArrayList<>(List.of(0L));
     // A leader's line carries each entry once for each member, and a follower's once.
     private final ArrayDeque<Long> trafficByBeat = new ArrayDeque<>(List.of(0L));
+    private final Map<Integer, Long> copiedByGroup = new HashMap<>();
+    private final ArrayDeque<Long> copiedByBeat = new ArrayDeque<>(List.of(0L));
+    private long copiedBytes;
     private long appendedBytes;
     private long trafficBytes;
     private long carriedBytes;
@@ -38,7 +42,9 @@ final class Surge {
     private int excusedBeats;
     private boolean matched;
 
-    void heard(int group, LogStatus status, boolean leads) {
+    void heard(int group, LogStatus status, long copied, boolean leads) {
+        copiedBytes += Math.max(0, copied - copiedByGroup.getOrDefault(group, 0L));
+        copiedByGroup.put(group, copied);
         long grown = Math.max(0, status.appendedBytes() - appendedByGroup.getOrDefault(group, 0L));
         appendedBytes += grown;
         trafficBytes += leads ? grown * status.voters().size() : grown;
@@ -55,7 +61,9 @@ final class Surge {
             appendedByBeat.removeLast();
         }
         trafficByBeat.addFirst(trafficBytes);
+        copiedByBeat.addFirst(copiedBytes);
         if (trafficByBeat.size() > WINDOW + 1) {
+            copiedByBeat.removeLast();
             trafficByBeat.removeLast();
         }
         lastIndexes.keySet().retainAll(groups);
@@ -83,7 +91,7 @@ final class Surge {
     }
 
     boolean excuses() {
-        return excusedBeats > 0 && !matched;
+        return (excusedBeats > 0 && !matched) || copiedBytes - copiedByBeat.getLast() > LARGE_RISE_BYTES;
     }
 
     /** About what its line has lately carried in a second. */

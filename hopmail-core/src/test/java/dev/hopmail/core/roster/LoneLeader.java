@@ -38,6 +38,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A roster's leader whose records commit at once, on a clock that the test moves. */
 final class LoneLeader implements GroupContext<RosterRecord>, Env {
@@ -46,6 +47,13 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     final Roster roster;
     final Set<String> fullDisks = new HashSet<>();
+    final Map<String, RosterFrame.Memory> memories = new TreeMap<>();
+    final Map<String, List<Integer>> backedUp = new TreeMap<>();
+    /** Unless it is null, bugs are noted here, and fail no test. */
+    @Nullable
+    List<RuntimeException> bugs;
+
+    long clockAheadMicros;
     private final Topology seed;
     private final Map<String, Wire> stewards = new TreeMap<>();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
@@ -105,7 +113,13 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         roster.receive(
                 stewards.get(server),
                 new RosterFrame.Watch(
-                        new MapStamp(have, 0), settled, formed, Landmark.NONE, fullDisks.contains(server)));
+                        new MapStamp(have, 0),
+                        settled,
+                        formed,
+                        Landmark.NONE,
+                        fullDisks.contains(server),
+                        memories.get(server),
+                        backedUp.getOrDefault(server, List.of())));
         commit();
     }
 
@@ -236,7 +250,15 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     @Override
     public long micros() {
-        return nanos / 1_000;
+        return nanos / 1_000 + clockAheadMicros;
+    }
+
+    @Override
+    public void survived(RuntimeException bug) {
+        if (bugs == null) {
+            throw bug;
+        }
+        bugs.add(bug);
     }
 
     @Override

@@ -120,6 +120,11 @@ final class RunningMembers implements Members {
     }
 
     @Override
+    public MemoryBudget memory() {
+        return memory;
+    }
+
+    @Override
     public FoundingPermit permit() {
         return permit;
     }

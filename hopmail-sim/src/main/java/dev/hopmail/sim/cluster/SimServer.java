@@ -324,6 +324,11 @@ public final class SimServer {
         }
 
         @Override
+        public MemoryBudget memory() {
+            return memory;
+        }
+
+        @Override
         public FoundingPermit permit() {
             return permit;
         }

@@ -1,12 +1,14 @@
 package dev.hopmail.core.roster.placement;
 
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Move;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.Decision;
 import dev.hopmail.core.roster.HostChanges;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
@@ -16,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,10 @@ public final class Balancer {
     public final Surveyor surveyor;
     private final GroupContext<?> context;
     private @Nullable Survey survey;
+    private List<ServerAnswer.Standing> ranking = List.of();
+    /** By part of the planner, why its last round was skipped. */
+    private final Map<String, String> failures = new TreeMap<>();
+
     private long nextRoundAt;
 
     public Balancer(GroupContext<?> context) {
@@ -39,6 +47,31 @@ public final class Balancer {
         }
     }
 
+    /** No promise rests on placement, so a bug in that part of it only skips its round. */
+    public void advise(String part, Decision decision, Consumer<Decision> round) {
+        String last = failures.remove(part);
+        try {
+            round.accept(decision);
+        } catch (HopmailException | IllegalArgumentException refusal) {
+            decision.records.clear();
+        } catch (RuntimeException bug) {
+            decision.records.clear();
+            failures.put(part, bug.toString());
+            if (last == null) {
+                context.env().survived(bug);
+            }
+        }
+    }
+
+    /** Before level 9 they share the operators' trail. */
+    private void keepAuditApart(Decision decision) {
+        if (context.env().levels().has(Feature.MOVES_BY_ROOM)) {
+            decision.records.replaceAll(record -> record instanceof RosterRecord.Audited(AuditEntry entry)
+                    ? new RosterRecord.PlanAudited(entry)
+                    : record);
+        }
+    }
+
     /** Once a second. It makes one change of the map at most. */
     public void review(Decision decision, Set<String> up, Set<Integer> formed) {
         decision.state
@@ -46,6 +79,7 @@ public final class Balancer {
                 .movingHosts()
                 .forEach(host -> surveyor.hostMoves(host.name(), host.movingFrom(), host.depot()));
         survey = surveyor.survey(decision.state, up, formed);
+        ranking = new Standings(survey).ranking();
         decision.state.balance.lent.keySet().stream()
                 .filter(host -> decision.state.topology().host(host) == null)
                 .forEach(removed -> decision.records.add(new RosterRecord.Lent(removed, 0)));
@@ -56,6 +90,7 @@ public final class Balancer {
         }
         moveGroups(decision, plan.steps());
         moveHosts(decision, up, plan.hosts());
+        keepAuditApart(decision);
     }
 
     private void moveGroups(Decision decision, List<Step> steps) {
@@ -74,16 +109,15 @@ public final class Balancer {
         moveGroups(decision, reorders);
     }
 
-    /** False, with nothing changed, if the rules of placement refuse those steps. */
+    /** False, with nothing changed, if the rules of placement or of memory refuse those steps. */
     private boolean begin(Decision decision, List<Step> steps) {
         List<Group> groups = steps.stream().map(Step::next).toList();
-        RosterRecord.Edited edit = new RosterRecord.Edited(List.of(), groups, List.of(), List.of(), List.of());
         try {
             if (steps.stream().anyMatch(Step::copies)) {
-                decision.edit(edit);
+                decision.moveByChoice(groups);
             } else {
                 // The order of a group's members breaks no rule, and the check reads every host.
-                decision.records.add(edit);
+                decision.records.add(new RosterRecord.Edited(List.of(), groups, List.of(), List.of(), List.of()));
             }
         } catch (IllegalArgumentException | HopmailException unsafe) {
             return false;
@@ -97,6 +131,10 @@ public final class Balancer {
         String detail = step.next().label() + " to " + step.to() + ", since " + step.why();
         if (step.copies()) {
             decision.audit(step.action(), step.from(), detail);
+            if (step.action().equals(GroupMoves.WEAK_MEMBER)
+                    && context.env().levels().has(Feature.MOVES_BY_ROOM)) {
+                decision.records.add(new RosterRecord.Shunned(step.from(), decision.micros));
+            }
             // An added server would be given another member for each that it loses.
             Shares.end(decision, step.from(), "it gets no more, since " + step.why());
         }
@@ -148,11 +186,17 @@ public final class Balancer {
 
     /** The servers' standings, and an alert for each that stays behind. */
     public void addTo(ServerAnswer.RosterStatus status) {
+        failures.forEach((part, bug) -> status.alerts()
+                .add(new DepotStatus.Alert(
+                        "planner-failed",
+                        part,
+                        "a bug keeps it from moving anything. Please report it, with the log of " + context.server()
+                                + ": " + bug)));
         Survey survey = this.survey;
         if (survey == null) {
             return;
         }
-        status.standings().addAll(new Standings(survey).ranking());
+        status.standings().addAll(ranking);
         for (Map.Entry<String, Survey.Server> server : survey.servers().entrySet()) {
             if (server.getValue().behindIn().stream()
                     .anyMatch(group -> survey.topology().members(group).contains(server.getKey()))) {
@@ -177,6 +221,7 @@ public final class Balancer {
             surveyor.stuck(host.depot());
             new HostChanges(decision, up)
                     .begin(Map.of(host, host.movingFrom()), List.of(), ", since " + stuck.why(), false);
+            keepAuditApart(decision);
         } else if (!move.cutOff()
                 && stuck.why().equals(DistrictFrame.Stuck.CUT_OFF)
                 && context.env().levels().current() >= Move.CUT_OFF_LEVEL) {

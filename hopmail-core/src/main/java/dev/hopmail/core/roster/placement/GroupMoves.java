@@ -8,6 +8,7 @@ import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
+import dev.hopmail.core.roster.state.Balance;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 
 /** The planner's remedies for one group. Its first member leads it, and its second is the heir, which takes over if that fails. */
 final class GroupMoves {
-    static final String WEAK_MEMBER = "move weak member";
+    static final String WEAK_MEMBER = Balance.WEAK_MOVE;
     static final String MEMBER = "move member";
     static final String LEADER = "move leader";
     /** A lead that has been away this long is not expected back. */
@@ -412,15 +413,17 @@ final class GroupMoves {
         boolean displaced = old.equals(survey.balance().displaced.get(group.id()));
         return survey.servers().keySet().stream()
                 // Spares are kept for failures, and homes that have servers of their own keep them.
-                .filter(name -> weak
-                        || (topology.groupsOn(name) > 0
-                                && topology.depotsOn(name).isEmpty()
-                                        == topology.depotsOn(old).isEmpty()))
+                .filter(name ->
+                        weak || (!topology.isSpare(name) && topology.isForDepots(name) == topology.isForDepots(old)))
                 .filter(name -> mayJoin(name, group) && wanted.test(name) && spreads(server(name), server(old), others))
                 .min(Comparator.<String, Boolean>comparing(name -> !region(name).equals(region(old)))
                         .thenComparing(name ->
                                 (place == 0 || displaced) && standings.loadBeside(name, group) >= Standings.NO_DEPOT)
                         .thenComparingLong(name -> place == 0 ? Math.round(5 * standings.cost(name)) : 0)
+                        // Otherwise slow spells would gather the depots on ever fewer servers.
+                        .thenComparingInt(name -> group.kind() == Kind.DEPOT
+                                ? topology.depotsOn(name).size() + standings.joined(name)
+                                : 0)
                         .thenComparingInt(name -> topology.groupsOn(name) + standings.joined(name))
                         .thenComparingLong(name -> standings.server(name).lastingNanos()))
                 .map(name -> new Step(

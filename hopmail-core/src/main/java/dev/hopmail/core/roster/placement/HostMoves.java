@@ -180,7 +180,7 @@ public final class HostMoves {
             return Batch.NONE;
         }
         List<Server> pool = topology.map().servers().stream()
-                .filter(server -> !topology.depotsOn(server.name()).isEmpty())
+                .filter(server -> topology.isForDepots(server.name()))
                 .toList();
         Map<String, List<Integer>> byRegion = topology.depots().stream()
                 .filter(depot -> !topology.district(depot).isEmpty())

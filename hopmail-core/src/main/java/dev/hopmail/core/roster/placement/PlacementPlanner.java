@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * spend a round's budget first. See journal/placement.md.
  */
 public final class PlacementPlanner {
-    /** The least time between rounds that move anything. A member's move can end only while the map stands still. */
+    /** The least time between rounds that move anything. */
     static final long ROUND_NANOS = 3_000_000_000L;
 
     private static final int LEAST_BUDGET = 8;

@@ -9,6 +9,7 @@ import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.roster.Decision;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -71,7 +72,16 @@ public final class Reshaping {
         ClusterMap map = decision.state.map();
         int room =
                 MOST_MOVES - (int) map.groups().stream().filter(Group::moving).count();
-        List<Group> moves = new Reshaper(map, up, unfit).moves(room, decision::canMove);
+        List<Group> moves = new ArrayList<>();
+        Rooms rooms = decision.rooms;
+        for (Group next : new Reshaper(map, up, unfit)
+                .within((server, group) -> rooms.fit(server, group, List.of()) != Rooms.Fit.NONE)
+                .moves(room, decision::canMove)) {
+            // Two may each fit a server that has no room for both.
+            if (next.joining().stream().allMatch(server -> rooms.fit(server, next, moves) != Rooms.Fit.NONE)) {
+                moves.add(next);
+            }
+        }
         if (moves.isEmpty()) {
             return;
         }

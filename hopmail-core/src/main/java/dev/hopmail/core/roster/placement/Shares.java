@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster.placement;
 
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
@@ -107,7 +108,8 @@ public final class Shares {
     private List<Move> movesTo(Server to) {
         // Where homes have servers of their own, they keep them.
         boolean homesApart = held.keySet().stream()
-                .noneMatch(server -> count(server, Kind.HOME) > 0 && count(server, Kind.DEPOT) > 0);
+                .noneMatch(server -> count(server, Kind.HOME) > 0
+                        && decision.state.topology().isForDepots(server));
         return map.groups().stream()
                 .filter(group -> !group.runsOn(to.name()) && !(homesApart && group.kind() == Kind.HOME))
                 .flatMap(group -> group.members().stream().map(from -> new Move(group, servers.server(from), to)))
@@ -128,8 +130,8 @@ public final class Shares {
         try {
             // Most of a thousand moves may fail here, and the whole check reads every host.
             rules.checkSpread(next, move.group());
-            decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
-        } catch (IllegalArgumentException unsafe) {
+            decision.moveByChoice(List.of(next));
+        } catch (IllegalArgumentException | HopmailException unsafe) {
             return false;
         }
         decision.audit(

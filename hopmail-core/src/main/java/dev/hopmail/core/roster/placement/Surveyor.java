@@ -1,11 +1,9 @@
 package dev.hopmail.core.roster.placement;
 
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.flow.Samples;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
@@ -207,13 +205,10 @@ public final class Surveyor {
         lastUp = up;
         movedAt.values().removeIf(at -> age(at) > HOST_REST_NANOS);
         refused.values().removeIf(_ -> age(refusedAt) > MEMORY_NANOS);
-        // A server looks well once it has lost its members, so the audit trail, which outlasts this leader, says so.
-        Map<String, AuditEntry> weakMoves = state.audit.latestBySubject(GroupMoves.WEAK_MEMBER);
         Map<String, Survey.Server> surveyed = new TreeMap<>();
         up.stream()
                 .filter(name -> state.topology().server(name) != null)
-                .forEach(name ->
-                        surveyed.put(name, sumUp(server(name), weakMoves.get(name), state.balance.relieved.get(name))));
+                .forEach(name -> surveyed.put(name, sumUp(name, state)));
         Map<Integer, Survey.Depot> districts = new TreeMap<>();
         depots.forEach((id, depot) -> districts.put(id, sumUp(depot)));
         return new Survey(
@@ -228,8 +223,10 @@ public final class Surveyor {
                 age(steadySince));
     }
 
-    private Survey.Server sumUp(Server server, @Nullable AuditEntry weakMove, RosterRecord.@Nullable Relieved relief) {
-        long sinceWeakMove = weakMove == null ? Survey.NEVER : 1_000 * (env.micros() - weakMove.micros());
+    private Survey.Server sumUp(String name, RosterState state) {
+        Server server = server(name);
+        RosterRecord.Relieved relief = state.balance.relieved.get(name);
+        long sinceWeakMove = state.nanosSinceWeak(name, env.micros());
         server.laggedAt.values().removeIf(at -> age(at) > LAG_LIFE_NANOS);
         boolean fresh = age(server.heardAt) <= FRESH_NANOS;
         RosterFrame.Vitals vitals = server.vitals;
@@ -255,7 +252,7 @@ public final class Surveyor {
                 // The first moves end its reports, perhaps before all its groups could spare a vote.
                 !server.laggedAt.isEmpty() || sinceWeakMove < MEMORY_NANOS ? server.weakness : "",
                 Set.copyOf(server.laggedAt.keySet()),
-                sinceWeakMove < HOURS.toNanos(24));
+                state.shuns(name, env.micros()));
     }
 
     private Survey.Depot sumUp(Depot depot) {

@@ -11,6 +11,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What supervisors say to the roster and to each other. */
@@ -24,6 +25,8 @@ public sealed interface RosterFrame extends Frame {
      * @param settled groups that it leads, and whose logs have committed exactly the members in the map that it has
      * @param formed groups of which it has any log
      * @param diskFails whether its members have stopped until its disk works again
+     * @param memory null before level 9
+     * @param backedUp groups that it is leaving, and of which a backup still needs its member
      */
     @Tag(110)
     record Watch(
@@ -31,10 +34,20 @@ public sealed interface RosterFrame extends Frame {
             List<Integer> settled,
             List<Integer> formed,
             Landmark seen,
-            @Since(Watch.DISK_LEVEL) boolean diskFails)
+            @Since(Watch.DISK_LEVEL) boolean diskFails,
+            @Since(9) @Nullable Memory memory,
+            @Since(9) List<Integer> backedUp)
             implements RosterFrame, Control, Testimony {
         public static final int DISK_LEVEL = 7;
+
+        public Watch(MapStamp have, List<Integer> settled, List<Integer> formed, Landmark seen, boolean diskFails) {
+            this(have, settled, formed, seen, diskFails, null, List.of());
+        }
     }
+
+    /** A server's budget of heap, and what its member of each group holds of that. */
+    @Since(9)
+    record Memory(long budget, Map<Integer, Long> held) {}
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.

@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The roster's latest actions. Each host's own are kept apart, so that no host can push out anyone else's. */
+/** The roster's latest actions. The planner's and each host's own are kept apart, so that they cannot push out anyone else's. */
 public final class AuditTrail {
     private static final int ENTRIES = 2_000;
     /** Its last shutdown and its last start. */
@@ -20,6 +21,8 @@ public final class AuditTrail {
 
     private final ArrayDeque<AuditEntry> operators = new ArrayDeque<>();
     private final Map<String, ArrayDeque<AuditEntry>> hosts = new TreeMap<>();
+    private final ArrayDeque<AuditEntry> planned = new ArrayDeque<>();
+    private final Map<String, Long> weakMoves = new TreeMap<>();
     private long footprint;
     /** The operators' entries that have made room for others, since the level at which snapshots keep this count. */
     long dropped;
@@ -28,11 +31,24 @@ public final class AuditTrail {
         ArrayDeque<AuditEntry> entries =
                 byHost ? hosts.computeIfAbsent(entry.subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST)) : operators;
         entries.add(entry);
+        if (!byHost && entry.action().equals(Balance.WEAK_MOVE)) {
+            weakMoves.put(entry.subject(), entry.micros());
+        }
         footprint += entry.footprint();
         if (entries.size() > (byHost ? ENTRIES_OF_A_HOST : ENTRIES)) {
-            footprint -= entries.remove().footprint();
+            AuditEntry oldest = entries.remove();
+            footprint -= oldest.footprint();
+            if (oldest.action().equals(Balance.WEAK_MOVE)) {
+                weakMoves.remove(oldest.subject(), oldest.micros());
+            }
             dropped += !byHost && Feature.RIGHTS.existsAt(level) ? 1 : 0;
         }
+    }
+
+    void addPlanned(AuditEntry entry) {
+        planned.add(entry);
+        footprint +=
+                entry.footprint() - (planned.size() > ENTRIES ? planned.remove().footprint() : 0);
     }
 
     long footprint() {
@@ -43,25 +59,22 @@ public final class AuditTrail {
         return new ServerAnswer.Audit(entries(), dropped);
     }
 
-    /** Without what hosts did to themselves. */
+    /** Without what the planner did, or hosts to themselves. */
     public ServerAnswer.AuditRun read(ServerRequest.ReadAudit request) {
         return ServerAnswer.AuditRun.of(request, dropped, operators);
     }
 
     /** Oldest first. */
     public List<AuditEntry> entries() {
-        return Stream.concat(operators.stream(), byHosts())
+        return Stream.concat(Stream.concat(operators.stream(), planned.stream()), byHosts())
                 .sorted(Comparator.comparingLong(AuditEntry::micros))
                 .toList();
     }
 
-    /** The latest entry of that action about each subject, among those that no host made. */
-    public Map<String, AuditEntry> latestBySubject(String action) {
-        Map<String, AuditEntry> latest = new TreeMap<>();
-        operators.stream()
-                .filter(entry -> entry.action().equals(action))
-                .forEach(entry -> latest.put(entry.subject(), entry));
-        return latest;
+    /** When that server last lost a member for staying behind, by the entries from before level 9, which has a record for it. */
+    @Nullable
+    Long weakMoveOf(String server) {
+        return weakMoves.get(server);
     }
 
     private Stream<AuditEntry> byHosts() {
@@ -70,7 +83,10 @@ public final class AuditTrail {
 
     Stream<RosterRecord> asRecords() {
         Stream<RosterRecord> kept = Stream.concat(
-                operators.stream().map(RosterRecord.Audited::new), byHosts().map(RosterRecord.HostAudited::new));
+                Stream.concat(
+                        operators.stream().map(RosterRecord.Audited::new),
+                        planned.stream().map(RosterRecord.PlanAudited::new)),
+                byHosts().map(RosterRecord.HostAudited::new));
         return dropped == 0 ? kept : Stream.concat(kept, Stream.of(new RosterRecord.AuditDropped(dropped)));
     }
 }

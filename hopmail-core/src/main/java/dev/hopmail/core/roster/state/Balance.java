@@ -10,6 +10,8 @@ import java.util.TreeSet;
 
 /** What the roster's log says of the moves that it makes by itself. */
 public final class Balance {
+    public static final String WEAK_MOVE = "move weak member";
+
     public boolean on = true;
     /** The depots that are still to be given their shares of the hosts. */
     public final Set<Integer> filling = new TreeSet<>();
@@ -21,6 +23,9 @@ public final class Balance {
 
     /** By server, when it was last relieved of a lead. */
     public final Map<String, RosterRecord.Relieved> relieved = new TreeMap<>();
+
+    /** By server, when it last lost a member for staying behind. It looks well once it has none. */
+    final Map<String, RosterRecord.Shunned> shunned = new TreeMap<>();
 
     /** The server that leads that group while all is well. */
     public String usualLeader(ClusterMap.Group group) {
@@ -45,6 +50,7 @@ public final class Balance {
         lent.forEach((host, by) -> records.add(new RosterRecord.Lent(host, by)));
         displaced.forEach((group, server) -> records.add(new RosterRecord.Displaced(group, server)));
         records.addAll(relieved.values());
+        records.addAll(shunned.values());
         return records;
     }
 }

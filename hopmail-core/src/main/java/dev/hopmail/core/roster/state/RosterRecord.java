@@ -168,6 +168,16 @@ public sealed interface RosterRecord {
     @Since(8)
     record Relieved(String server, long micros, int relapses, boolean overloaded) implements RosterRecord {}
 
+    /** That server has lost a member for staying behind. */
+    @Tag(95)
+    @Since(9)
+    record Shunned(String server, long micros) implements RosterRecord {}
+
+    /** What the planner did. */
+    @Tag(96)
+    @Since(9)
+    record PlanAudited(AuditEntry entry) implements RosterRecord {}
+
     /** What a host did to itself. */
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}

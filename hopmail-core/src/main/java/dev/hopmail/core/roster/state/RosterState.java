@@ -88,6 +88,18 @@ public final class RosterState {
         return Objects.requireNonNull(maps, "the roster has no map yet");
     }
 
+    /** Since that server last lost a member for staying behind, or the longest time. Another leader's clock may have been far ahead. */
+    public long nanosSinceWeak(String server, long micros) {
+        RosterRecord.Shunned weak = balance.shunned.get(server);
+        Long at = weak != null ? Long.valueOf(weak.micros()) : audit.weakMoveOf(server);
+        return at == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.toNanos(Math.abs(micros - at));
+    }
+
+    /** Whether that was in the last day, so that it should get no member. */
+    public boolean shuns(String server, long micros) {
+        return nanosSinceWeak(server, micros) < TimeUnit.DAYS.toNanos(1);
+    }
+
     /** Hosts know code by its number. After a restore it counts on from the clock's seconds, which no deploys outrun. */
     public long nextBundle() {
         return Math.max(shelf.nextVersion(), TimeUnit.MICROSECONDS.toSeconds(restoreStamp) + 1);
@@ -178,6 +190,8 @@ public final class RosterState {
             case RosterRecord.Filling filling -> balance.apply(filling);
             case RosterRecord.Displaced displaced -> balance.apply(displaced);
             case RosterRecord.Relieved relief -> balance.relieved.put(relief.server(), relief);
+            case RosterRecord.Shunned weak -> balance.shunned.put(weak.server(), weak);
+            case RosterRecord.PlanAudited audited -> audit.addPlanned(audited.entry());
             case RosterRecord.Lent lent -> balance.apply(lent);
             case RosterRecord.Owed share -> {
                 owed.remove(share.server());

@@ -163,6 +163,11 @@ public final class Admission {
         return holding && heldBackAt - keptUpAt > BEHIND_NANOS;
     }
 
+    /** Whether they still do. */
+    public boolean strained() {
+        return behind() && heldBackAt == tickedAt;
+    }
+
     /** A depot that is behind lets its agents leave late, so it would fill up if they arrived at the full rate. */
     private boolean swelling() {
         return behind() && state.agents().size() > agentsThen + agentsThen / 8;
