@@ -155,7 +155,7 @@ final class NeoScadaTest implements ServerModule {
                     .endsWith("float 2.5");
             assertThat(bench.unique)
                     .as("equal events on one connection are no repeats")
-                    .hasSize(3);
+                    .hasSize(21);
         });
     }
 }

@@ -93,6 +93,22 @@ final class DepotClock {
         return Math.max(corrected(own), Math.min(own, env.nanos() / 1_000 + furthestMicros + TOLERANCE_MICROS));
     }
 
+    /** The servers' time, without the tolerance. It is the host's own if their answers allow that. From any thread. */
+    long serversMicros() {
+        return serversMicros(agreed, env.micros());
+    }
+
+    private long serversMicros(Lead lead, long own) {
+        long base = env.nanos() / 1_000;
+        return Math.clamp(own, base + lead.leastMicros, base + lead.mostMicros);
+    }
+
+    /** How far {@link #micros} is ahead of that. From any thread. */
+    long aheadOfServersMicros() {
+        long own = env.micros();
+        return Math.clamp(own - serversMicros(agreed, own), -TOLERANCE_MICROS, TOLERANCE_MICROS);
+    }
+
     HostFrame.Beat.Check check() {
         if (!settled()) {
             return HostFrame.Beat.Check.PENDING;

@@ -37,7 +37,8 @@ final class EffectClock implements InstantSource {
             return now;
         }
         // An age misses time on the network, and a suspension of every machine. Most servers' wall clocks show those.
-        return Math.max(now, clock.micros());
+        long turnAhead = Math.clamp(within.hostSkewMicros(), -DepotClock.TOLERANCE_MICROS, DepotClock.TOLERANCE_MICROS);
+        return Math.max(now, clock.serversMicros() + turnAhead);
     }
 
     @Override

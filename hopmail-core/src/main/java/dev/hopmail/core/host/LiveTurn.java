@@ -19,6 +19,7 @@ import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.step.MarkedMail;
 import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.Action;
@@ -802,7 +803,9 @@ final class LiveTurn implements Turn {
         if (limit != null && effect.deadline() == null) {
             allOrNothing(() -> {
                 record(act);
-                record(new Action.Within(-context.clock().correctionMicros()));
+                DepotClock clock = context.clock();
+                boolean exact = Feature.ONE_VERDICT.existsAt(context.level().getAsInt());
+                record(new Action.Within(exact ? clock.aheadOfServersMicros() : -clock.correctionMicros()));
             });
             gaveDuration |= !read;
         } else {

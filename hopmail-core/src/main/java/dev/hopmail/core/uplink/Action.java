@@ -166,7 +166,8 @@ public sealed interface Action {
     /**
      * Follows an {@link Act} whose deadline is a duration from its turn. Any other deadline is an instant.
      *
-     * @param hostSkewMicros how far its host's own wall clock was ahead of the turn's time. Only hosts of 0.7.0 read it
+     * @param hostSkewMicros how far the turn's time was ahead of its servers', which is a second at most. Before level 9
+     *     it was how far its host's own clock was ahead of the turn's time, which has the same sign
      */
     @Tag(32)
     @Since(8)

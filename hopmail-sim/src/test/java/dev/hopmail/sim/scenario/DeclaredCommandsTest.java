@@ -217,6 +217,22 @@ class DeclaredCommandsTest {
         assertThat(grid.statuses()).containsExactly(EXPIRED, EXPIRED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-5000, 0", "-5000, 5000", "-900, 900"})
+    void aShortCommandGetsItsTimeOnTheWayFromASlowHost(int fromMillis, int toMillis) {
+        grid.cluster.host("host-1").machine().skewClock(fromMillis * 1_000L);
+        grid.cluster.host("host-5").machine().skewClock(toMillis * 1_000L);
+        grid.runSeconds(15);
+
+        grid.run(turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.at("host-5", GATEWAY, "breaker", "close").within(Duration.ofMillis(500)));
+        });
+        grid.runSeconds(3);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
     @Test
     void timeOnTheNetworkCountsAtAHostWhoseClockIsBehind() {
         grid.cluster.host("host-5").machine().skewClock(-120_000_000);
