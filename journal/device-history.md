@@ -38,3 +38,5 @@ A standby reports beside the assigned host, so neither rule applies to it.
 ## Checks
 
 `hopmail sim --devices` has three agents command three devices, while an operator moves them, removes hosts and places holds. `SpoolMovesTest` has the spools' stories.
+
+Its first 230 seeds proved nothing. The check threw its violation inside a connector, where the host caught it, and two mutants survived. It now fails the run, catches both, and passes seeds 1 to 120.

@@ -96,10 +96,10 @@ final class DevicesFollowed {
         world.reach("a device was commanded");
         bars.forEach((id, barred) -> barred.forEach(bar -> {
             if (bar.device().equals(command.device()) && since > bar.change()) {
-                throw new Violation(
+                world.fail(new Violation(
                         "DevicesFollowed",
                         command.id() + " was tried at " + command.host() + ", though " + id + " had barred "
-                                + bar.device() + " at " + bar.host());
+                                + bar.device() + " at " + bar.host()));
             }
         }));
     }

@@ -99,8 +99,8 @@ public final class RegisterSimulation {
         nemesis.start(2 * plan.faultGapNanos());
         world.repeat(100 * World.MILLI, () -> storm, () -> command(client));
         world.repeat(300 * World.MILLI, () -> storm, () -> rewire(client));
-        world.repeat(2 * World.SECOND, () -> storm, () -> hold(client, cluster));
-        world.repeat(3 * World.SECOND, () -> storm, () -> {
+        world.repeat(4 * World.SECOND, () -> storm, () -> hold(client, cluster));
+        world.repeat(World.SECOND, () -> storm, () -> {
             if (!chores.isEmpty()) {
                 chores.removeFirst().accept(client);
             }
@@ -122,7 +122,8 @@ public final class RegisterSimulation {
     }
 
     private void hold(ClientNode client, SimCluster cluster) {
-        String host = dice.pick(hosts);
+        String owner = check.hostOf(dice.pick(DEVICES));
+        String host = owner.isEmpty() ? dice.pick(hosts) : owner;
         HoldScope scope = dice.chance(0.7)
                 ? HoldScope.ofHost(host)
                 : HoldScope.ofRegion(cluster.founding().regionOfHost(host));
@@ -130,7 +131,7 @@ public final class RegisterSimulation {
         then(client.hold(scope, "dispatcher", "work"), (status, _) -> {
             if (status != null) {
                 check.held(status, before, cluster.founding());
-                world.after(dice.anyScale(World.SECOND, 4 * World.SECOND), () -> release(client, status));
+                world.after(dice.between(2 * World.SECOND, 5 * World.SECOND), () -> release(client, status));
             }
         });
     }
@@ -151,8 +152,8 @@ public final class RegisterSimulation {
         }
         String device = dice.pick(DEVICES);
         String host = dice.pick(hosts);
-        if (hosts.size() > 2 && dice.chance(0.1)) {
-            remove(client, host);
+        if (hosts.size() > 2 && check.isBarred(device) && !check.hostOf(device).isEmpty() && dice.chance(0.15)) {
+            remove(client, check.hostOf(device));
         } else if (dice.chance(0.2)) {
             order(client, new RosterRequest.UnassignDevices(List.of(device)), List.of(device), "", () -> {});
         } else {
@@ -269,7 +270,7 @@ public final class RegisterSimulation {
             if (host.alive()) {
                 triedAt.put(command.id(), command.host());
                 check.attempted(command);
-                boolean lost = dice.chance(0.1);
+                boolean lost = dice.chance(0.03);
                 host.background(10 * World.MILLI, () -> {
                     var _ = lost
                             ? answer.completeExceptionally(new TimeoutException())
