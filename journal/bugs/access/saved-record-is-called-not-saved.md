@@ -1,0 +1,13 @@
+# A record that was handled was called not saved
+
+**Found by.** A model tester of 0.7.0.
+
+**How it showed.** A source with a region's grant got 403 and `not-saved`. Its record had been handled, and had made the agent hop out of the region.
+
+**Cause.** The client doubted a denial only for mail, orders and an admin's requests. A repeat of a source's record was denied after its first copy had been saved.
+
+**Fix.** A denial of any request that writes is final only if no copy is in doubt. A Java source that has tried a record without an answer reports a later denial as `UNKNOWN`.
+
+**Test.** `faults/access/saved-record-is-called-not-saved`.
+
+**Cost.** Such a call waits up to 2 s more, and ends as unknown.
