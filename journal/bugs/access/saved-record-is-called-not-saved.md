@@ -4,10 +4,10 @@
 
 **How it showed.** A source with a region's grant got 403 and `not-saved`. Its record had been handled, and had made the agent hop out of the region.
 
-**Cause.** The client doubted a denial only for mail, orders and an admin's requests. A repeat of a source's record was denied after its first copy had been saved.
+**Cause.** The client doubted a denial only for mail, orders and an admin's requests. A repeat of a source's record was denied after its first copy had been saved. Servers also sent records twice to a leader that they had only guessed, so one copy got two denials, and the client lost count.
 
-**Fix.** A denial of any request that writes is final only if no copy is in doubt. A Java source that has tried a record without an answer reports a later denial as `UNKNOWN`.
+**Fix.** A denial of any request that writes is final only if no copy is in doubt. No server copies such a request. A Java source that has tried a record without an answer reports a later denial as `UNKNOWN`. The first fix changed only the client, and the script still failed in about half its runs. A trace showed four denials for three copies.
 
-**Test.** `faults/access/saved-record-is-called-not-saved`.
+**Test.** `faults/access/saved-record-is-called-not-saved`, and `EnvelopeTest`.
 
-**Cost.** Such a call waits up to 2 s more, and ends as unknown.
+**Cost.** Such a call waits up to 2 s more, and ends as unknown. A record or a lane's opening that an election loses waits for its client's repeat.

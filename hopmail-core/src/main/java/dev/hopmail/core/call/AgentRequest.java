@@ -65,6 +65,11 @@ public sealed interface AgentRequest extends Request {
             };
         }
 
+        /** Whether no copy of it can act, so that a refusal of one says all. */
+        default boolean changesNothing() {
+            return right() == Right.READ || this instanceof AwaitReply || this instanceof Offer;
+        }
+
         /** For that agent, while it is on that host. */
         default Need need(String agent, String host) {
             Need here = Need.at(right(), agent, host);

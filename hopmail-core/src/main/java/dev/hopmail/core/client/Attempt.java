@@ -180,8 +180,13 @@ final class Attempt {
         return copies > 0 || copied;
     }
 
+    /** Whether that refusal may be untrue of the call as a whole. An order that was taken may be denied as it is asked after. */
+    boolean doubts(Problem problem) {
+        return (inDoubt() || (taken && problem == Problem.DENIED)) && !fences && mayDifferByCopy(problem);
+    }
+
     /** Whether one copy could be refused so, and another succeed. */
-    boolean mayDifferByCopy(Problem problem) {
+    private boolean mayDifferByCopy(Problem problem) {
         if (problem == Problem.HALTED) {
             // As a revocation does, a halt may come between two copies.
             return mayDifferByCopy(Problem.DENIED);

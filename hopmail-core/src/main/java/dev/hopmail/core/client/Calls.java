@@ -613,7 +613,7 @@ final class Calls {
         if (problem == Problem.OVERLOADED) {
             setFull(call, true);
         }
-        boolean doubtful = call.inDoubt() && !call.fences && call.mayDifferByCopy(problem);
+        boolean doubtful = call.doubts(problem);
         if (doubtful && call.doubtedAt == null) {
             call.doubtedAt = now;
         }
@@ -634,7 +634,7 @@ final class Calls {
 
     /** A refusal says that the call took no effect, so it is passed on only if that holds for every copy. */
     private void refuse(Attempt call, Problem problem, String detail) {
-        if (call.inDoubt() && !call.fences && call.mayDifferByCopy(problem)) {
+        if (call.doubts(problem)) {
             fail(
                     call,
                     Problem.TIMEOUT,

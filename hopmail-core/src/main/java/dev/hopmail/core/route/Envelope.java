@@ -67,8 +67,7 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
 
     @Override
     public boolean mayBeCopied() {
-        return !(body instanceof Body.Query query
-                && (query.op() instanceof AgentRequest.Post || query.op() instanceof AgentRequest.Command));
+        return !(body instanceof Body.Query query) || query.op().changesNothing();
     }
 
     @Override
