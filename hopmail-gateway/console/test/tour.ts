@@ -582,7 +582,12 @@ async function neverTakesAnotherBrowsersMessageForItsOwn(): Promise<void> {
   await other.context().close();
 
   await repeat(trip(7), "Saved as message 1");
-  await see(/\[\s*7,\s*7\s*]/, card("State"));
+  // A meter keeps its readings by sender.
+  await page
+    .locator(card("State"))
+    .getByText(/\[\s*7\s*]/)
+    .nth(1)
+    .waitFor();
 }
 
 async function sendsNothingMoreFromAFinishedDialog(): Promise<void> {

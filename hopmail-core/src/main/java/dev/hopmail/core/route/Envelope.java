@@ -1,6 +1,5 @@
 package dev.hopmail.core.route;
 
-import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Tag;
 
 /**

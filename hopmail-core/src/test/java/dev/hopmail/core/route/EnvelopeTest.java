@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class EnvelopeTest {
     private static boolean mayBeCopied(AgentRequest.Op op) {
-        return Envelope.of("crew", 0, new Body.Query(new Ticket(1, 1, 1, "scada"), op)).mayBeCopied();
+        return Envelope.of("crew", 0, new Body.Query(new Ticket(1, 1, 1, "scada"), op))
+                .mayBeCopied();
     }
 
     @Test
@@ -18,6 +19,7 @@ class EnvelopeTest {
                         new AgentRequest.Open("scada", 1, 0),
                         new AgentRequest.Close("scada", 1, false)))
                 .noneMatch(EnvelopeTest::mayBeCopied);
-        assertThat(mayBeCopied(new AgentRequest.Look(AgentRequest.View.STATE, 0))).isTrue();
+        assertThat(mayBeCopied(new AgentRequest.Look(AgentRequest.View.STATE, 0)))
+                .isTrue();
     }
 }
