@@ -511,9 +511,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         return Optional.ofNullable(backups.neededAt);
     }
 
-    /** As {@link ReplicatedLog#copiedBytes}, and only on this member's thread. */
-    public long copiedBytes() {
-        return log.copiedBytes();
+    /** As {@link ReplicatedLog#copying}, and only on this member's thread. */
+    public boolean copying() {
+        return log.copying();
     }
 
     /** Only on this member's thread. */

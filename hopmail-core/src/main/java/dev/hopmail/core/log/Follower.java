@@ -56,12 +56,10 @@ final class Follower implements Role {
             heard();
             append(append);
             noteGain();
-            replica.copiedBytes += fetching() ? LogEntry.bytes(append.entries()) : 0;
         } else if (frame instanceof SnapshotPiece piece) {
             heard();
             gainedAt = heardAt;
             mostPieces = Math.max(mostPieces, piece.number());
-            replica.copiedBytes += leastMissing > 0 ? SnapshotTransfer.PIECE_BYTES : 0;
             install(piece);
         } else if (frame instanceof LogFrame.PiecesSent sent) {
             if (readyFor(sent.snapshot())) {
@@ -194,6 +192,11 @@ final class Follower implements Role {
     @Override
     public boolean fetching() {
         return leastMissing > 0 && replica.now() - gainedAt < 2 * silenceMillis;
+    }
+
+    @Override
+    public boolean copying() {
+        return leastMissing > 0 && replica.now() - gainedAt < SnapshotTransfer.PATIENCE_MILLIS;
     }
 
     @Override

@@ -45,8 +45,11 @@ final class Peer {
     private long applied;
     private long heardAt = LONG_AGO;
 
-    /** Whether it has yet to catch up, since it started or was reached. */
-    private boolean copying = true;
+    // One that is new or was away is copied in rounds, for as long as each halves what it lacks.
+    private boolean met;
+    private long copyTarget;
+    private long copyDistance;
+    private long copiedAt;
 
     private int attempt;
     private boolean probing;
@@ -119,6 +122,10 @@ final class Peer {
         return replica.now() - heardAt <= millis;
     }
 
+    boolean copying() {
+        return met && match < copyTarget && replica.now() - copiedAt < SnapshotTransfer.PATIENCE_MILLIS;
+    }
+
     boolean streaming() {
         return !probing && transfer == null;
     }
@@ -140,12 +147,18 @@ final class Peer {
         if (itsBoot != boot) {
             // It may have come back with less than it acknowledged.
             boot = itsBoot;
-            copying = true;
+            met = false;
             verified = false;
             disk = DiskOrigin.OWN;
             match = 0;
             verifiedMatch = 0;
             applied = 0;
+        }
+        if (!met) {
+            met = true;
+            copyTarget = log.commit();
+            copyDistance = copyTarget - match;
+            copiedAt = heardAt;
         }
         if (itIsVerified) {
             verified = true;
@@ -164,7 +177,7 @@ final class Peer {
             }
         } else if (frame instanceof PiecesWritten written && written.attempt() == attempt && transfer != null) {
             transfer.written(written.count());
-            replica.copiedBytes += copying ? SnapshotTransfer.PIECE_BYTES : 0;
+            copiedAt = replica.now();
             windowBytes = Math.min(windowBytes + SnapshotTransfer.PIECE_BYTES, replica.tuning.windowBytes());
         } else if (frame instanceof LogFrame.PiecesLost lost && lost.attempt() == attempt && transfer != null) {
             transfer.lost(lost);
@@ -175,9 +188,14 @@ final class Peer {
 
     private void acknowledged(Ack ack) {
         disk = ack.disk();
+        copiedAt = ack.match() > match ? heardAt : copiedAt;
         match = Math.max(match, ack.match());
         applied = Math.max(applied, ack.applied());
-        copying &= match < log.commit();
+        if (match >= copyTarget && copyDistance > 0) {
+            long rest = log.commit() - match;
+            copyDistance = rest <= copyDistance / 2 ? rest : 0;
+            copyTarget = match + copyDistance;
+        }
         if (ack.verified()) {
             verifiedMatch = Math.max(verifiedMatch, ack.match());
         }
@@ -261,7 +279,7 @@ final class Peer {
 
     /** What was in flight is lost. The next heartbeat finds out how much; one at once would redial in a loop. */
     void linkClosed() {
-        copying = true;
+        met = false;
         if (transfer == null && !probing) {
             startOver(next);
         }
@@ -394,7 +412,6 @@ final class Peer {
         send(next - 1, entries);
         entriesSentAt = sentAt;
         long bytes = LogEntry.bytes(entries);
-        replica.copiedBytes += copying && next <= log.commit() ? bytes : 0;
         next += entries.size();
         largeThrough = largeThrough == UNREAD ? next - 1 : largeThrough;
         inFlight.add(new InFlight(next - 1, bytes));

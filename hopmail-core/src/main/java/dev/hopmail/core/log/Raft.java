@@ -199,8 +199,8 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
-    public long copiedBytes() {
-        return replica().copiedBytes;
+    public boolean copying() {
+        return replica().role().copying();
     }
 
     @Override

@@ -35,9 +35,6 @@ final class Replica {
     final LostTime lostTime;
     long boot;
 
-    /** What it has sent or received to bring a member that is new, or was away, up to the log. */
-    long copiedBytes;
-
     MembershipGoal aim;
     boolean slow;
     long standsBackUntil;

@@ -94,8 +94,8 @@ public interface ReplicatedLog {
     /** The last entry that is on this member's disk. */
     long syncedIndex();
 
-    /** About what it has sent or received, since it started, to bring a member that is new or was away up to the log. */
-    long copiedBytes();
+    /** Whether it sends or receives a copy that makes progress, for a member that is new or was away. */
+    boolean copying();
 
     /** The furthest that any snapshot from its present leader has come. One that begins again adds nothing until it gets further. */
     int mostPieces();

@@ -57,6 +57,11 @@ sealed interface Role permits Follower, Candidate, Leader {
         return false;
     }
 
+    /** As {@link ReplicatedLog#copying}. */
+    default boolean copying() {
+        return false;
+    }
+
     /** As {@link ReplicatedLog#mostPieces}. */
     default int mostPieces() {
         return 0;

@@ -107,8 +107,8 @@ final class LineMonitor {
         long now = env.nanos();
         groups.forEach(group -> members.visit(group, member -> {
             LogStatus status = member.logStatus();
-            long copied = member.copiedBytes();
-            env.execute(() -> surge.heard(group, status, copied, status.leader().equals(server)));
+            boolean copying = member.copying();
+            env.execute(() -> surge.heard(group, status, copying, status.leader().equals(server)));
         }));
         surge.beat(groups, fellows.values());
         // Any line loses a packet now and then.

@@ -1,5 +1,6 @@
 package dev.hopmail.core.supervisor;
 
+import java.util.HashSet;
 import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,9 +32,7 @@ final class Surge {
     private final List<Long> appendedByBeat = new ArrayList<>(List.of(0L));
     // A leader's line carries each entry once for each member, and a follower's once.
     private final ArrayDeque<Long> trafficByBeat = new ArrayDeque<>(List.of(0L));
-    private final Map<Integer, Long> copiedByGroup = new HashMap<>();
-    private final ArrayDeque<Long> copiedByBeat = new ArrayDeque<>(List.of(0L));
-    private long copiedBytes;
+    private final Set<Integer> copies = new HashSet<>();
     private long appendedBytes;
     private long trafficBytes;
     private long carriedBytes;
@@ -42,9 +41,8 @@ final class Surge {
     private int excusedBeats;
     private boolean matched;
 
-    void heard(int group, LogStatus status, long copied, boolean leads) {
-        copiedBytes += Math.max(0, copied - copiedByGroup.getOrDefault(group, 0L));
-        copiedByGroup.put(group, copied);
+    void heard(int group, LogStatus status, boolean copying, boolean leads) {
+        var _ = copying ? copies.add(group) : copies.remove(group);
         long grown = Math.max(0, status.appendedBytes() - appendedByGroup.getOrDefault(group, 0L));
         appendedBytes += grown;
         trafficBytes += leads ? grown * status.voters().size() : grown;
@@ -61,13 +59,12 @@ final class Surge {
             appendedByBeat.removeLast();
         }
         trafficByBeat.addFirst(trafficBytes);
-        copiedByBeat.addFirst(copiedBytes);
         if (trafficByBeat.size() > WINDOW + 1) {
-            copiedByBeat.removeLast();
             trafficByBeat.removeLast();
         }
         lastIndexes.keySet().retainAll(groups);
         burstEnds.keySet().retainAll(groups);
+        copies.retainAll(groups);
         excusedBeats = Math.max(0, excusedBeats - (burstEnds.isEmpty() ? 1 : 0));
         boolean delayed = lines.stream().filter(RoundTrips::delayed).count() > lines.size() / 2;
         quickBeats = delayed ? 0 : Math.min(ONSET, quickBeats + 1);
@@ -91,7 +88,7 @@ final class Surge {
     }
 
     boolean excuses() {
-        return (excusedBeats > 0 && !matched) || copiedBytes - copiedByBeat.getLast() > LARGE_RISE_BYTES;
+        return (excusedBeats > 0 && !matched) || !copies.isEmpty();
     }
 
     /** About what its line has lately carried in a second. */
