@@ -32,3 +32,6 @@ New clusters began to have level 8's features from their first moment, which shi
 | `SettlingTest` | Seven terms, against five. A leader left by itself, and the next time the roster relieved it. Each took that for a first spell | A leader counts the roster's relief as a relapse if it had seen stalls, and counts once for each time in office |
 
 They then passed on seeds 1 to 4, 1 to 2, and 1 to 8. On seed 3, `WeakLeaderTest` takes its usual gap while the start's stretch still shows, by 0.1%.
+
+The larger heartbeats then shifted a fourth. `UnevenProcessorsTest.aDepotThatIsBehindIsCopiedToAnIdleServerAndGoesThereInOneStep` had failed on two seeds in three before any change.
+The only idle server of the region was seldom among the quickest, so the planner moved hosts instead of the depot. A depot that its processor cannot carry now goes to any idle server that is not slow, as one on a starved machine does. The story passes on seeds 1 to 8.

@@ -108,7 +108,8 @@ final class LineMonitor {
         groups.forEach(group -> members.visit(group, member -> {
             LogStatus status = member.logStatus();
             boolean copying = member.copying();
-            env.execute(() -> surge.heard(group, status, copying, status.leader().equals(server)));
+            env.execute(
+                    () -> surge.heard(group, status, copying, status.leader().equals(server)));
         }));
         surge.beat(groups, fellows.values());
         // Any line loses a packet now and then.

@@ -1,11 +1,11 @@
 package dev.hopmail.core.supervisor;
 
-import java.util.HashSet;
 import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

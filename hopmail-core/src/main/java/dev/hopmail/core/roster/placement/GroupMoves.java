@@ -123,7 +123,8 @@ final class GroupMoves {
                 : passLead(
                                 group,
                                 server -> Standings.SLOWER * standings.cost(server) <= cost,
-                                true,
+                                // Waiting for an idle server's quickest seconds would move its hosts instead.
+                                server -> standings.canTakeIn(server, group),
                                 standings.slowness(first, cost))
                         .map(step -> standings.robbed(first) ? step : step.forOverload());
     }
@@ -135,14 +136,14 @@ final class GroupMoves {
             return passLead(
                     group,
                     server -> worthTheDistance(group, server),
-                    standings.worthACopy(first),
+                    server -> standings.worthACopy(first) && standings.canLead(server, group),
                     standings.figures(first));
         }
         return standings.feeble(first) && !topology.district(group.id()).isEmpty()
                 ? passLead(
                         group,
                         server -> region(server).equals(region(first)) || !standings.remote(server),
-                        true,
+                        server -> standings.canLead(server, group),
                         first + " has too slow a processor")
                 : Optional.empty();
     }
@@ -167,7 +168,9 @@ final class GroupMoves {
                 ? passLead(
                         group,
                         _ -> true,
-                        standings.measured(first) && !standings.server(first).cold(),
+                        server -> standings.measured(first)
+                                && !standings.server(first).cold()
+                                && standings.canLead(server, group),
                         crowding(leader, group))
                 : Optional.empty();
     }
@@ -176,8 +179,8 @@ final class GroupMoves {
         return server + " leads " + standings.loadBeside(server, group) + "% of a depot's load besides";
     }
 
-    /** To a member with room. Or else, if the trouble is worth a copy, to a new member on an idle server. */
-    private Optional<Step> passLead(Group group, Predicate<String> better, boolean copy, String why) {
+    /** To a member with room. Or else to a new member, on an idle server that is worth a {@code copy}. */
+    private Optional<Step> passLead(Group group, Predicate<String> better, Predicate<String> copy, String why) {
         String first = group.members().getFirst();
         return group.members().stream()
                 .skip(1)
@@ -189,13 +192,7 @@ final class GroupMoves {
                         .thenComparing(member -> !region(member).equals(region(first)))
                         .thenComparingInt(member -> standings.loadBeside(member, group)))
                 .map(member -> displace(group, member, group.members().size() - 1, why))
-                .or(() -> replace(
-                        group,
-                        first,
-                        0,
-                        server -> copy && standings.canLead(server, group) && better.test(server),
-                        MEMBER,
-                        why));
+                .or(() -> replace(group, first, 0, copy.and(better), MEMBER, why));
     }
 
     /** Makes that member the first, and moves the old first to that place. */
