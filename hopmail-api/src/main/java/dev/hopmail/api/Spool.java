@@ -28,13 +28,14 @@ public interface Spool {
     /**
      * For a device whose events can be equal, or have no time. Call it for each new connection to the device.
      *
-     * @param mostRepeats how many unacknowledged events the device may send again. From 1,024 to 16,384 are looked for
+     * @param mostRepeats how many unacknowledged events the device may send again. The spool remembers as many, but at least
+     *     1,024 and at most 16,384. Only this many are looked for behind a newer event
      */
     default Connection connection(int mostRepeats) {
         throw new UnsupportedOperationException("this spool knows no connections");
     }
 
-    /** One connection to a device, which may begin by repeating the end of what it sent before, in order. */
+    /** One connection to a device, which may repeat the end of what it sent before, in order. Urgent events may come first. */
     interface Connection {
         /**
          * As {@link Spool#append}, but such repeats are left out. Where a repeat and a new event cannot be told apart, the agent gets

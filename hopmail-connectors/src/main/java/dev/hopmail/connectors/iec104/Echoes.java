@@ -6,30 +6,49 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the second report of one change. A station may send each change without a time and then with one, or both as a command's
- * result and as a spontaneous event. It outlasts connections, since one may end between the two.
+ * result and as a spontaneous event. It outlasts connections, since one may end between the two. A report is
+ * left out in silence only if it says what the point's last change said. Any other may be a change itself.
  */
 final class Echoes {
     private static final int MOST_CHANGES = 16;
     private static final long WITHIN_NANOS = 30_000_000_000L;
 
+    enum Verdict {
+        NEW,
+        ECHO,
+        /** An echo and a new change would be the same. */
+        DOUBTFUL
+    }
+
     private static final class Change {
         final PointValue value;
+        final boolean tagged;
         final int cause;
         /** That of the change or of its echo. */
         @Nullable
         Instant time;
 
         long nanos;
+        boolean copied;
+        boolean restated;
+        /** A report that was withheld may have been a later change. */
+        boolean mayBeUndone;
 
-        Change(PointValue value, int cause, long nanos) {
+        Change(PointValue value, boolean tagged, int cause, long nanos) {
             this.value = value;
+            this.tagged = tagged;
             this.cause = cause;
             this.nanos = nanos;
             time = value.time();
+        }
+
+        Verdict secondReport() {
+            return mayBeUndone ? Verdict.DOUBTFUL : Verdict.ECHO;
         }
 
         boolean says(PointValue report) {
@@ -60,43 +79,58 @@ final class Echoes {
         }
     }
 
-    boolean isEcho(PointValue report, int cause, long nanos) {
+    /** {@code tagged} is whether the report's type has a time, even one that is marked invalid. */
+    Verdict judge(PointValue report, boolean tagged, int cause, long nanos) {
         Deque<Change> ofPoint = changes.computeIfAbsent(report.point(), _ -> new ArrayDeque<>(2));
         ofPoint.removeIf(change -> nanos - change.nanos > WITHIN_NANOS);
-        if (isTimedCopy(report, ofPoint) || (!ofPoint.isEmpty() && restates(report, cause, ofPoint.getLast()))) {
-            return true;
+        Verdict verdict = tagged ? asTimedCopy(report, cause, ofPoint) : Verdict.NEW;
+        if (verdict == Verdict.NEW && !ofPoint.isEmpty()) {
+            verdict = asRestatement(report, tagged, cause, ofPoint.getLast());
         }
-        if (report.time() != null) {
+        if (verdict != Verdict.NEW) {
+            return verdict;
+        }
+        if (tagged) {
             // Copies come in order, so no earlier change will have one.
             ofPoint.clear();
         } else if (ofPoint.size() == MOST_CHANGES) {
             ofPoint.removeFirst();
         }
-        ofPoint.add(new Change(report, cause, nanos));
-        return false;
+        ofPoint.add(new Change(report, tagged, cause, nanos));
+        return Verdict.NEW;
     }
 
-    /** Such copies may wait behind later changes, and be repeated on a new connection. */
-    private static boolean isTimedCopy(PointValue report, Deque<Change> ofPoint) {
-        Instant time = report.time();
-        if (time == null) {
-            return false;
-        }
-        boolean repeated = false;
+    /** The standard lets the copy of a spontaneous change wait behind later changes. It may be repeated on a new connection. */
+    private static Verdict asTimedCopy(PointValue report, int cause, Deque<Change> ofPoint) {
+        Verdict asRepeat = Verdict.NEW;
         for (Change change : ofPoint) {
-            if (change.time == null && change.says(report)) {
-                change.time = time;
-                return true;
+            if (change.tagged || !change.says(report)) {
+                continue;
             }
-            repeated |= change.value.time() == null && time.equals(change.time) && change.says(report);
+            boolean last = change == ofPoint.getLast();
+            if (!change.copied && (last || (cause == Asdu.SPONTANEOUS && change.cause == cause))) {
+                change.copied = true;
+                change.time = report.time();
+                if (!last) {
+                    ofPoint.forEach(each -> each.mayBeUndone = true);
+                }
+                return change.secondReport();
+            } else if (change.time != null && change.time.equals(report.time())) {
+                asRepeat = change.secondReport();
+            }
         }
-        return repeated;
+        return asRepeat;
     }
 
-    private static boolean restates(PointValue report, int cause, Change last) {
-        return last.says(report)
-                && (report.time() == null
-                        ? cause != last.cause || last.value.time() != null
-                        : cause != last.cause && report.time().equals(last.time));
+    private static Verdict asRestatement(PointValue report, boolean tagged, int cause, Change last) {
+        boolean inOtherForm = tagged
+                ? cause != last.cause && Objects.equals(report.time(), last.time)
+                : cause != last.cause || last.tagged;
+        if (!inOtherForm || !last.says(report)) {
+            return Verdict.NEW;
+        }
+        boolean again = last.restated && report.time() == null;
+        last.restated = true;
+        return again ? Verdict.DOUBTFUL : last.secondReport();
     }
 }

@@ -10,23 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Spools a station's events, over all its connections. Each future completes once the station may forget them. */
 final class Events {
-    /** The most that fit a frame. */
-    private static final int TIMED_EVENTS_A_FRAME = 22;
-
     private final Station station;
     private final Spool spool;
     private final Echoes echoes = new Echoes();
+    private final RepeatWindow window;
     private Spool.Connection connection;
     private long upNanos;
 
     Events(Station station, Spool spool) {
         this.station = station;
         this.spool = spool;
+        window = new RepeatWindow(station.timers().k());
         connection = nextConnection();
     }
 
     private Spool.Connection nextConnection() {
-        return spool.connection(TIMED_EVENTS_A_FRAME * station.timers().k());
+        return spool.connection(window.mostRepeats());
     }
 
     void connected() {
@@ -39,6 +38,7 @@ final class Events {
     void heard(boolean interrogated) {
         long now = System.nanoTime();
         echoes.heard(now);
+        window.nextFrame();
         long t1 = Math.max(
                 station.timers().t1().toNanos(), Station.Timers.STANDARD.t1().toNanos());
         if (interrogated && now - upNanos > t1) {
@@ -48,7 +48,7 @@ final class Events {
     }
 
     /** {@code before} is the point's last value on this connection. */
-    CompletableFuture<?> take(String agent, PointValue now, @Nullable PointValue before, int cause) {
+    CompletableFuture<?> take(String agent, PointValue now, boolean tagged, @Nullable PointValue before, int cause) {
         boolean cyclic = cause == Asdu.PERIODIC || cause == Asdu.BACKGROUND;
         if (cyclic || now.interrogated()) {
             echoes.changedSilently(now);
@@ -58,9 +58,14 @@ final class Events {
             // A station keeps neither kind, and so repeats none.
             return cyclic && same ? Session.KEPT : keptOrTold(spool.append(agent, now.time(), now));
         }
-        return echoes.isEcho(now, cause, System.nanoTime())
-                ? Session.KEPT
-                : keptOrTold(connection.append(agent, now.time(), now));
+        window.addEvent();
+        return switch (echoes.judge(now, tagged, cause, System.nanoTime())) {
+            case NEW -> keptOrTold(connection.append(agent, now.time(), now));
+            case ECHO -> Session.KEPT;
+            case DOUBTFUL ->
+                keptOrTold(connection.missed(
+                        agent, "a report of " + now.point() + " may be a new change, or the copy of an earlier one"));
+        };
     }
 
     /** Tells those points' agents that a message is lost. */

@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
@@ -33,6 +35,9 @@ final class Bench implements Connector.Inlet, Spool, AutoCloseable {
     final BlockingQueue<Boolean> reachable = new LinkedBlockingQueue<>();
     /** Those that were given to a {@link #connection}. */
     final List<Object> unique = new CopyOnWriteArrayList<>();
+
+    /** The connections that were given any. */
+    final Set<Connection> used = ConcurrentHashMap.newKeySet();
 
     /** The causes of gaps. */
     final BlockingQueue<String> gaps = new LinkedBlockingQueue<>();
@@ -141,6 +146,7 @@ final class Bench implements Connector.Inlet, Spool, AutoCloseable {
             @Override
             public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
                 unique.add(event);
+                used.add(this);
                 return Bench.this.append(agent, time, event);
             }
 

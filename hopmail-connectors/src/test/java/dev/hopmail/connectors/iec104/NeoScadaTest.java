@@ -153,9 +153,10 @@ final class NeoScadaTest implements ServerModule {
                     .hasSize(41)
                     .startsWith("select", "single true", "select", "single false")
                     .endsWith("float 2.5");
-            assertThat(bench.unique)
+            assertThat(bench.unique).hasSize(21);
+            assertThat(bench.used)
                     .as("equal events on one connection are no repeats")
-                    .hasSize(21);
+                    .hasSize(1);
         });
     }
 }

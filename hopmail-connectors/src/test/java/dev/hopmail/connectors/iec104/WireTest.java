@@ -279,6 +279,26 @@ final class WireTest {
             assertThat(station.bench.nextChange().on()).isTrue();
             assertThat(station.bench.nextChange().off()).isTrue();
             assertThat(station.bench.nextChange().time()).isEqualTo("2020-01-01T00:00:00.002Z");
+            assertThat(station.bench.gaps)
+                    .as("the first two with a time may as well have been changes")
+                    .hasSize(2);
+        }
+    }
+
+    /** The earlier changes are results of commands, or have a time that is marked invalid. */
+    @ParameterizedTest
+    @CsvSource({"01010b00, ''", "1e010300, 0000800001 0114"})
+    void aChangeIsNoCopyOfOneThatCannotHaveAny(String header, String time) throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say(header + " 0100 d10700 00 " + time);
+            station.say(header + " 0100 d10700 01 " + time);
+            station.say("1e010300 0100 d10700 00 0200000001 0114");
+            station.say(answer("open-in-2020"));
+
+            assertThat(station.bench.nextChange().off()).isTrue();
+            assertThat(station.bench.nextChange().on()).isTrue();
+            assertThat(station.bench.nextChange().time()).isEqualTo("2020-01-01T00:00:00.002Z");
+            assertThat(station.bench.gaps).isEmpty();
         }
     }
 

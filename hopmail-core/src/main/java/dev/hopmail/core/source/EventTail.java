@@ -14,6 +14,8 @@ import java.util.List;
  * @param newestMicros the latest time of any event
  * @param untimedHost the one that brought the last event without a time, or empty
  * @param untimedMicros when it took that
+ * @param untimedByStandby whether it did so as a standby
+ * @param untimedCount how many such events the agent has had
  * @param reporters the one that reported last comes last
  */
 @Since(9)
@@ -26,9 +28,11 @@ public record EventTail(
         int nextTag,
         String untimedHost,
         long untimedMicros,
+        boolean untimedByStandby,
+        long untimedCount,
         List<Reporter> reporters) {
     public static final EventTail NONE =
-            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, "", 0, List.of());
+            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, "", 0, false, 0, List.of());
 
     private static final int OBJECT_BYTES = 128;
 
@@ -42,11 +46,12 @@ public record EventTail(
      * @param skipped the first place that it may have passed over
      * @param next the place that follows its last repeat
      * @param last the latest place that it has repeated or filled, or -1
+     * @param plainAt the tail's end when the agent got its last plain event, or 0 if a gap has followed that
+     * @param untimedMet how many of the events without a time it has brought too, as far as counting shows
      * @param mirrors whether it has repeated any event under this boot
      * @param strayed whether it has brought a new event since it last repeated one or reached the end
      * @param micros the time of its last event
      * @param takenMicros when it took that
-     * @param toldMicros when it took the event for which the agent last had a gap, or 0 if it has brought a new one since
      */
     @Since(9)
     public record Reporter(
@@ -56,11 +61,12 @@ public record EventTail(
             long skipped,
             long next,
             long last,
+            long plainAt,
+            long untimedMet,
             boolean mirrors,
             boolean strayed,
             long micros,
-            long takenMicros,
-            long toldMicros) {}
+            long takenMicros) {}
 
     long bytes() {
         long bytes =

@@ -1,6 +1,9 @@
 package dev.hopmail.core.source;
 
 import dev.hopmail.core.codec.Since;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The host whose spool has last fed an agent with a device's events. That spool may hold more when the device or the host
@@ -8,12 +11,13 @@ import dev.hopmail.core.codec.Since;
  *
  * @param host empty once the agent has heard that it was removed
  * @param standby it reports by a grant, and so beside another host and not after it
+ * @param beside the hosts that have fed it too, and whose turn has ended with no gap
  * @param takenMicros when a spool took the last event that the agent got
  * @param inherited that event came from an earlier host
  */
 @Since(9)
-public record Feeder(String host, boolean standby, long takenMicros, boolean inherited) {
-    public static final Feeder NONE = new Feeder("", false, 0, false);
+public record Feeder(String host, boolean standby, List<String> beside, long takenMicros, boolean inherited) {
+    public static final Feeder NONE = new Feeder("", false, List.of(), 0, false);
 
     /** Hosts keep their time close to the servers'. */
     private static final long SKEW_MICROS = 1_000_000;
@@ -25,9 +29,19 @@ public record Feeder(String host, boolean standby, long takenMicros, boolean inh
 
     /** From the first record that the host brings. */
     public Feeder fedBy(String next, boolean itsStandby) {
-        return host.equals(next) && standby == itsStandby
-                ? this
-                : new Feeder(next, itsStandby, takenMicros, !standby && !itsStandby);
+        if (host.equals(next) && standby == itsStandby) {
+            return this;
+        }
+        List<String> rest = new ArrayList<>(handsOverTo(next, itsStandby) ? beside : hosts());
+        rest.remove(next);
+        return new Feeder(next, itsStandby, List.copyOf(rest), takenMicros, !standby && !itsStandby);
+    }
+
+    /** Those of whose removal the agent must hear. */
+    public List<String> hosts() {
+        return host.isEmpty()
+                ? beside
+                : Stream.concat(beside.stream(), Stream.of(host)).toList();
     }
 
     /** Whether an earlier host has delivered what came after an event that was taken then. */
@@ -37,14 +51,15 @@ public record Feeder(String host, boolean standby, long takenMicros, boolean inh
 
     /** A spool keeps its order, so none of its later events can have been overtaken. */
     public Feeder delivered(long micros) {
-        return new Feeder(host, standby, micros, false);
+        return new Feeder(host, standby, beside, micros, false);
     }
 
-    public Feeder removed() {
-        return new Feeder("", standby, takenMicros, inherited);
+    public Feeder removed(String gone) {
+        List<String> rest = beside.stream().filter(each -> !each.equals(gone)).toList();
+        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, inherited);
     }
 
     long bytes() {
-        return 64 + 3L * host.length();
+        return 64 + 3L * host.length() + beside.stream().mapToLong(each -> 48 + 3L * each.length()).sum();
     }
 }

@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Matches one call's events against an agent's {@link EventTail}. A spool knows its own device's repeats. This knows those that
- * reach a standby, a spare or an emptied disk, by the same rule: a repeat follows the tail in order, and comes before anything
- * newer. See journal/repeats.md.
+ * reach a standby, a spare or an emptied disk, by the same rule: a repeat follows the tail in order.
+ * See journal/repeats.md.
  */
 public final class TailMatcher {
     /** The cause of the gap that stands for {@link Verdict#DOUBTFUL} events. */
@@ -33,11 +33,14 @@ public final class TailMatcher {
     /** Two hosts take one event at about the same time, by clocks that differ. */
     private static final long SKEW_MICROS = 5_000_000;
 
+    /** Hosts keep their time close to the servers'. */
+    private static final long CLOCKS_MICROS = 1_000_000;
+
+    /** How late one of two hosts may take an event and keep its connection. IEC 104 allows up to 255 s. */
+    private static final long LAG_MICROS = 300_000_000;
+
     /** Long after the others have fallen silent, an old time shows only that the device's clock was set back. */
     private static final long RIVALRY_MICROS = 3_600_000_000L;
-
-    /** One gap stands for the events that its host took within this time. */
-    private static final long GAP_MICROS = 1_000_000;
 
     /** No host has this name. */
     private static final String LOST_SPOOL = "/";
@@ -46,6 +49,7 @@ public final class TailMatcher {
 
     private final String host;
     private final String boot;
+    private final boolean standby;
     private final int tag;
     private final int nextTag;
     private final List<Reporter> others;
@@ -57,6 +61,10 @@ public final class TailMatcher {
     private long newestMicros;
     private String untimedHost;
     private long untimedMicros;
+    private boolean untimedByStandby;
+    private long untimedCount;
+    private long untimedMet;
+    private long plainAt;
     private long skipped;
     private long next;
     private long last = NOWHERE;
@@ -64,11 +72,13 @@ public final class TailMatcher {
     private boolean strayed;
     private long micros;
     private long takenMicros;
-    private long toldMicros;
+    /** Whether this call's last message is a gap. That of an earlier call may have been read, and stands for no more. */
+    private boolean told;
 
-    public TailMatcher(EventTail tail, String host, String boot) {
+    public TailMatcher(EventTail tail, String host, String boot, boolean standby) {
         this.host = host;
         this.boot = boot;
+        this.standby = standby;
         size = tail.entries().length;
         entries = tail.entries().clone();
         start = tail.start();
@@ -77,6 +87,8 @@ public final class TailMatcher {
         newestMicros = tail.newestMicros();
         untimedHost = tail.untimedHost();
         untimedMicros = tail.untimedMicros();
+        untimedByStandby = tail.untimedByStandby();
+        untimedCount = tail.untimedCount();
         others = new ArrayList<>(tail.reporters());
         Reporter before = others.stream()
                 .filter(reporter -> reporter.host().equals(host))
@@ -85,6 +97,8 @@ public final class TailMatcher {
         if (before != null) {
             others.remove(before);
             last = before.last();
+            plainAt = before.plainAt();
+            untimedMet = before.untimedMet();
             micros = before.micros();
             takenMicros = before.takenMicros();
         } else if (others.size() == MOST_REPORTERS) {
@@ -98,7 +112,6 @@ public final class TailMatcher {
             strayed = before.strayed();
             skipped = before.skipped();
             mirrors = before.mirrors();
-            toldMicros = before.toldMicros();
         } else {
             tag = tail.nextTag();
             nextTag = (tag + 1) & TAG_MASK;
@@ -108,27 +121,32 @@ public final class TailMatcher {
     /** For an event whose position is new, in order. */
     public Verdict judge(Sighting event, long eventMicros, long nowMicros) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
-        if (event.sort() == Sighting.Sort.UNTIMED || event.sort() == Sighting.Sort.UNTIMED_AT_START) {
+        if (event.sort() == Sighting.Sort.PLAIN) {
+            return judgePlain();
+        } else if (event.sort() == Sighting.Sort.UNTIMED || event.sort() == Sighting.Sort.UNTIMED_AT_START) {
             return judgeUntimed(event.sort() == Sighting.Sort.UNTIMED_AT_START);
         }
         long earlierMicros = micros;
         micros = Math.min(eventMicros, nowMicros);
         long place = find(event.digest(), event.unique() ? 0 : next);
         if (place != NOWHERE) {
-            boolean inPlace = event.unique() || !strayed;
+            // The agent had this event before a plain one that the device sent earlier.
+            boolean undone = place < plainAt;
+            plainAt = 0;
+            boolean inPlace = !undone && (event.unique() || !strayed);
             repeat(place, micros > earlierMicros);
             return inPlace ? Verdict.LEFT_OUT : withhold();
-        } else if (find(event.digest(), skipped) != NOWHERE || isLate(last != NOWHERE && micros >= earlierMicros)) {
+        } else if (find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE || isLate(last != NOWHERE && micros >= earlierMicros)) {
             return withhold();
         }
         add(event.digest());
-        strayed = micros <= newestMicros;
-        if (!strayed) {
+        strayed = micros <= newestMicros && othersHaveAny(next, start + size);
+        if (micros > newestMicros) {
             next = start + size;
             skipped = next;
             newestMicros = micros;
         }
-        toldMicros = 0;
+        told = false;
         return Verdict.NEW;
     }
 
@@ -137,15 +155,31 @@ public final class TailMatcher {
         untimedHost = untimedHost.equals(host) ? LOST_SPOOL : untimedHost;
     }
 
+    /** It has no place in the tail. It may be a state, and must not undo what another host has reported since. */
+    private Verdict judgePlain() {
+        if (wasPassed()) {
+            return withhold();
+        }
+        plainAt = start + size;
+        told = false;
+        return Verdict.NEW;
+    }
+
     /** Nothing tells its repeat from a new event, so only one host at a time may bring such events. */
     private Verdict judgeUntimed(boolean atStart) {
         boolean fromAnother = !untimedHost.isEmpty() && !untimedHost.equals(host);
-        if (fromAnother && (atStart || takenMicros <= untimedMicros + SKEW_MICROS)) {
+        boolean owesCopies = (standby || untimedByStandby) && untimedMet < untimedCount;
+        long span = owesCopies ? LAG_MICROS : SKEW_MICROS;
+        if (wasPassed() || (fromAnother && (atStart || takenMicros <= untimedMicros + span))) {
+            untimedMet = Math.min(untimedMet + 1, untimedCount);
             return withhold();
         }
         untimedHost = host;
         untimedMicros = takenMicros;
-        toldMicros = 0;
+        untimedByStandby = standby;
+        untimedCount++;
+        untimedMet = untimedCount;
+        told = false;
         return Verdict.NEW;
     }
 
@@ -172,15 +206,20 @@ public final class TailMatcher {
         }
         boolean rivalled = others.stream().anyMatch(other -> takenMicros <= other.takenMicros() + RIVALRY_MICROS);
         boolean inOldTime = behind && micros >= oldestMicros && micros <= dropped.newestMicros();
-        boolean overtaken = mirrors && micros <= newestMicros && othersHaveAny(next, start + size);
+        boolean overtaken = (mirrors || wasPassed()) && micros <= newestMicros && othersHaveAny(next, start + size);
         return (inOldTime && (goesOn || rivalled)) || (overtaken && rivalled);
     }
 
+    /** Whether another host has brought what it took after this event was taken. */
+    private boolean wasPassed() {
+        return others.stream().anyMatch(other -> takenMicros < other.takenMicros() - CLOCKS_MICROS);
+    }
+
     private Verdict withhold() {
-        if (toldMicros != 0 && Math.abs(takenMicros - toldMicros) < GAP_MICROS) {
+        if (told) {
             return Verdict.LEFT_OUT;
         }
-        toldMicros = takenMicros;
+        told = true;
         return Verdict.DOUBTFUL;
     }
 
@@ -225,7 +264,7 @@ public final class TailMatcher {
     public EventTail tail() {
         List<Reporter> reporters = new ArrayList<>(others);
         reporters.add(
-                new Reporter(host, boot, tag, skipped, next, last, mirrors, strayed, micros, takenMicros, toldMicros));
+                new Reporter(host, boot, tag, skipped, next, last, plainAt, untimedMet, mirrors, strayed, micros, takenMicros));
         return new EventTail(
                 Arrays.copyOf(entries, size),
                 start,
@@ -235,6 +274,8 @@ public final class TailMatcher {
                 nextTag,
                 untimedHost,
                 untimedMicros,
+                untimedByStandby,
+                untimedCount,
                 List.copyOf(reporters));
     }
 }

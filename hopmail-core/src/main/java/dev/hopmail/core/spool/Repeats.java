@@ -4,8 +4,9 @@ import dev.hopmail.core.spool.SpooledEvent.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows a device's repeats by their place. It can repeat only the end of what it has sent, in order, and before anything newer.
- * So a connection's first events are matched against the tail, and from its first newer event on all are new. Events without a
+ * Knows a device's repeats by their place. It repeats the end of what it has sent, though urgent new events may come first.
+ * So a connection's first events are all matched against the tail as it was when the connection began. From its first newer
+ * event on, that is only as much of the tail as the device can repeat. Events without a
  * time have a tail of their own, since a match proves nothing of them. See journal/repeats.md.
  */
 final class Repeats {
@@ -24,8 +25,23 @@ final class Repeats {
 
     /** The part of a tail that a connection may still repeat. */
     private static final class Run {
+        long from;
         long next;
         long end;
+
+        void begin(Tail tail) {
+            from = 0;
+            next = 0;
+            end = tail.end();
+        }
+
+        void narrowTo(int last) {
+            from = Math.max(from, end - last);
+        }
+
+        long findNext(Tail tail, long digest) {
+            return tail.find(digest, Math.max(from, next), end);
+        }
     }
 
     final Tail timed = new Tail();
@@ -38,6 +54,7 @@ final class Repeats {
     private final Run timedRun = new Run();
     private final Run untimedRun = new Run();
     private @Nullable DeviceConnection line;
+    private int mostRepeats;
     private long newerThanMicros;
     /** The device has had the acknowledgments of all before that place of {@link #timed}. */
     private long forgottenBefore;
@@ -57,10 +74,9 @@ final class Repeats {
     void begin(DeviceConnection next) {
         line = next;
         kept = Math.max(LEAST_KEPT, next.mostRepeats);
-        timedRun.next = 0;
-        timedRun.end = timed.end();
-        untimedRun.next = 0;
-        untimedRun.end = untimed.end();
+        mostRepeats = next.mostRepeats;
+        timedRun.begin(timed);
+        untimedRun.begin(untimed);
         newerThanMicros = lastMicros;
         strayed = false;
         timedHeardThrough = 0;
@@ -77,17 +93,20 @@ final class Repeats {
     }
 
     private Verdict judgeTimed(SpooledEvent event) {
+        if (timed.end() - timedRun.end >= kept) {
+            timedRun.end = 0;
+        }
         long digest = event.digest();
-        long place = timed.find(digest, timedRun.next, timedRun.end);
+        long place = timedRun.findNext(timed, digest);
         if (place == Tail.NOWHERE) {
-            strayed = true;
+            strayed |= event.micros() <= newerThanMicros;
             // An event that was withheld or lost is not in the tail, and its repeat may have taken a later one's place.
-            if (timed.find(digest, 0, timedRun.end) != Tail.NOWHERE) {
+            if (timed.find(digest, timedRun.from, timedRun.end) != Tail.NOWHERE) {
                 return Verdict.DOUBTFUL;
             }
             if (event.micros() > newerThanMicros) {
-                timedRun.end = 0;
-                untimedRun.end = 0;
+                timedRun.narrowTo(mostRepeats);
+                untimedRun.narrowTo(mostRepeats);
             }
             return Verdict.NEW;
         }
@@ -102,9 +121,9 @@ final class Repeats {
     }
 
     private Verdict judgeUntimed(SpooledEvent event) {
-        long place = untimed.find(event.digest(), untimedRun.next, untimedRun.end);
+        long place = untimedRun.findNext(untimed, event.digest());
         if (place == Tail.NOWHERE) {
-            untimedRun.end = 0;
+            untimedRun.narrowTo(mostRepeats);
             return Verdict.NEW;
         }
         untimedRun.next = place + 1;

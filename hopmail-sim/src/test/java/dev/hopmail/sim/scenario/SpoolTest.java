@@ -11,6 +11,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.state.RosterState;
 import dev.hopmail.sim.cluster.SimSpoolDisk;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
@@ -398,7 +399,10 @@ final class SpoolTest {
 
     /** Hands in those events on a new connection. Each is a name and the second of its time, as in {@code on@5}, or has no time. */
     private Spool.Connection connectAndSend(String... lines) {
-        Spool.Connection connection = spool().connection(0);
+        return send(spool().connection(0), lines);
+    }
+
+    private Spool.Connection send(Spool.Connection connection, String... lines) {
         Stream.of(lines)
                 .map(line -> connection.append(
                         "a",
@@ -429,6 +433,124 @@ final class SpoolTest {
         assertThat(String.join(" ", delivered()).replace("gap 0", "gap")).isEqualTo(due);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "a@1 b@2 c@3 | alarm@4 b@2 c@3 z@5   | a@1 b@2 c@3 alarm@4 z@5",
+                "a@1 b@2 c@3 | b@2 alarm@4 c@3 z@5   | a@1 b@2 c@3 gap alarm@4 z@5",
+                "a@1 b@2 c@3 | alarm@4 b@2 z@5       | a@1 b@2 c@3 alarm@4 gap z@5",
+                "a@1 b@2 c@3 | alarm@4 a@1 z@5       | a@1 b@2 c@3 alarm@4 a@1 z@5",
+                "a@1 on      | alarm@4 urgent on z@5 | a@1 on alarm@4 urgent gap z@5"
+            })
+    void aRepeatIsKnownBehindAnUrgentEvent(String first, String second, String due) {
+        connectAndSend(first.split(" ", -1));
+        send(spool().connection(2), second.split(" ", -1));
+
+        assertThat(String.join(" ", delivered()).replace("gap 0", "gap")).isEqualTo(due);
+    }
+
+    /** The second spool that feeds an agent begins with a gap, since it is new. */
+    private Spool standby() {
+        new RosterDesk(rig).ask(new RosterRequest.Allow(CreationGrant.ofSource("host-2", "device:rtu"), true));
+        rig.runSeconds(1);
+        return Objects.requireNonNull(rig.inlets.get("host-2")).spool("rtu");
+    }
+
+    @Test
+    void aRepeatIsKnownBehindAnUrgentEventThatAnotherHostBrings() {
+        Spool standby = standby();
+        connectAndSend("a@1", "b@2");
+        delivered();
+        send(standby.connection(2), "alarm@3", "a@1", "b@2");
+
+        assertThat(delivered()).containsExactly("a@1", "b@2", "gap 0", "alarm@3", "gap 0");
+    }
+
+    @Test
+    void aLateCopyWithoutATimeIsAGap() {
+        Spool.Connection standby = standby().connection(0);
+        rig.runSeconds(20);
+        connectAndSend("on");
+        rig.runSeconds(200);
+        send(standby, "on");
+
+        assertThat(delivered()).containsExactly("on", "gap 0", "gap 0");
+    }
+
+    @Test
+    void aStateThatWaitedInASpoolDoesNotUndoAnotherHostsEvent() {
+        Spool standby = standby();
+        Runnable mend = cut();
+        rig.await(spool().append("a", null, "closed"));
+        rig.runSeconds(2);
+        send(standby.connection(0), "trip@1");
+        rig.runSeconds(2);
+        mend.run();
+
+        assertThat(delivered()).containsExactly("trip@1", "gap 0", "gap 0");
+    }
+
+    @Test
+    void aGapThatTheAgentHasHadStandsForNoLaterEvent() {
+        Spool standby = standby();
+        connectAndSend("on");
+        delivered();
+        send(standby.connection(0), "x@1");
+        delivered();
+        Spool.Connection connection = send(standby.connection(0), "off");
+        rig.awaitDiary("a", 4);
+        send(connection, "on");
+
+        assertThat(delivered()).containsExactly("on", "gap 0", "x@1", "gap 0", "gap 0");
+    }
+
+    @Test
+    void eventsOfOneTimeMakeNoGapBesideAStandby() {
+        Spool.Connection standby = send(standby().connection(0), "a@1");
+        delivered();
+        Spool.Connection first = connectAndSend("a@1", "b@2", "c@2");
+        delivered();
+        send(standby, "b@2", "c@2", "d@3");
+        delivered();
+        send(first, "d@3");
+
+        assertThat(delivered()).containsExactly("a@1", "gap 0", "b@2", "c@2", "d@3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void anEventThatAStandbyHasPassedIsAGap(boolean returns) {
+        Spool.Connection standby = send(standby().connection(0), "a@1");
+        delivered();
+        Spool.Connection first = connectAndSend("b@2");
+        delivered();
+        Runnable mend = cut();
+        send(first, "c@3");
+        rig.runSeconds(2);
+        send(standby, "d@4");
+        rig.runSeconds(2);
+        if (returns) {
+            mend.run();
+        } else {
+            new RosterDesk(rig).ask(new RosterRequest.Revoke(RosterState.revocationOfHost(HOST)));
+        }
+        rig.runSeconds(30);
+
+        assertThat(rig.diary("a")).containsExactly("a@1", "gap 0", "b@2", "d@4", "gap 0");
+    }
+
+    @Test
+    void aStateThatAHostTookLateIsFollowedByAGap() {
+        Spool standby = standby();
+        connectAndSend("trip@1");
+        delivered();
+        rig.await(standby.append("a", null, "closed"));
+        send(standby.connection(0), "trip@1");
+
+        assertThat(delivered()).containsExactly("trip@1", "gap 0", "closed", "gap 0");
+    }
+
     @Test
     void anEventWithoutATimeIsNewOnceItsDeviceHasHeardOfTheLast() {
         Spool.Connection connection = connectAndSend("on");
@@ -443,11 +565,8 @@ final class SpoolTest {
 
     @Test
     void aStandbysCopyOfAnEventWithoutATimeIsAGapUntilItsHostIsAlone() {
-        new RosterDesk(rig).ask(new RosterRequest.Allow(CreationGrant.ofSource("host-2", "device:rtu"), true));
-        rig.runSeconds(1);
+        Spool.Connection standby = standby().connection(0);
         Spool.Connection first = spool().connection(0);
-        Spool.Connection standby =
-                Objects.requireNonNull(rig.inlets.get("host-2")).spool("rtu").connection(0);
         for (String line : List.of("on", "off")) {
             rig.await(first.append("a", null, line));
             rig.runSeconds(1);

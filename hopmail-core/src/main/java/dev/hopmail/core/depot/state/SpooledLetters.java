@@ -71,14 +71,14 @@ final class SpooledLetters {
         return Payload.of(new EventGap(DeviceNames.deviceOf(source), 0, cause));
     }
 
-    /** Tells the agent, unless it has heard or another host has fed it since. */
+    /** Tells the agent, unless it has heard that already, or that the device has left that host. */
     static void hostRemoved(Rules rules, DepotRecord.EndSpool end) {
         Resident agent = rules.state.agent(end.agent());
         SourceMark mark = agent == null ? null : agent.sources.get(end.source());
         Feeder last = mark == null ? null : mark.feeder();
-        if (agent != null && mark != null && last != null && last.host().equals(end.host())) {
+        if (agent != null && mark != null && last != null && last.hosts().contains(end.host())) {
             rules.state.edit(agent);
-            agent.markSource(end.source(), SourceMark.of(mark.current(), mark.tail(), last.removed()));
+            agent.markSource(end.source(), SourceMark.of(mark.current(), mark.tail(), last.removed(end.host())));
             if (!agent.mailbox().closed()) {
                 rules.save(
                         agent,
@@ -106,7 +106,7 @@ final class SpooledLetters {
             matcher().spoolIsNew();
         }
         Sighting sighting = letter.sighting();
-        if (sighting == null || sighting.sort() == Sighting.Sort.PLAIN) {
+        if (sighting == null) {
             return letter.payload();
         }
         return switch (matcher().judge(sighting, letter.micros(), nowMicros)) {
@@ -121,7 +121,8 @@ final class SpooledLetters {
             matcher = new TailMatcher(
                     Objects.requireNonNullElse(before, EventTail.NONE),
                     host(),
-                    ingest.declaration().epoch().boot());
+                    ingest.declaration().epoch().boot(),
+                    ingest.declaration().standby());
         }
         return matcher;
     }

@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.source.Feeder;
+import java.util.List;
 
 /**
  * Has an agent told of a gap once the host whose spool has fed it is removed. Nobody can know what that spool took last. It
@@ -32,10 +33,12 @@ public final class RemovedSpools {
     private void visit(Resident agent) {
         agent.sources.forEach((source, mark) -> {
             Feeder feeder = mark.feeder();
-            if (feeder != null && context.topology().removedHost(feeder.host())) {
-                proposed++;
-                context.propose(new DepotRecord.EndSpool(agent.name, source, feeder.host()));
-                context.afterCommit(() -> proposed--);
+            for (String host : feeder == null ? List.<String>of() : feeder.hosts()) {
+                if (context.topology().removedHost(host)) {
+                    proposed++;
+                    context.propose(new DepotRecord.EndSpool(agent.name, source, host));
+                    context.afterCommit(() -> proposed--);
+                }
             }
         });
     }
