@@ -73,7 +73,12 @@ final class Reports {
                 interrogated.add(point.name());
             }
             if (!point.agent().isEmpty()) {
-                spooled.add(events.take(point.agent(), now, asdu.type() == type.timedCode, before == null ? null : before.value(), cause));
+                spooled.add(events.take(
+                        point.agent(),
+                        now,
+                        asdu.type() == type.timedCode,
+                        before == null ? null : before.value(),
+                        cause));
             }
         }
         return CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));

@@ -60,6 +60,8 @@ public record Feeder(String host, boolean standby, List<String> beside, long tak
     }
 
     long bytes() {
-        return 64 + 3L * host.length() + beside.stream().mapToLong(each -> 48 + 3L * each.length()).sum();
+        return 64
+                + 3L * host.length()
+                + beside.stream().mapToLong(each -> 48 + 3L * each.length()).sum();
     }
 }

@@ -136,7 +136,8 @@ public final class TailMatcher {
             boolean inPlace = !undone && (event.unique() || !strayed);
             repeat(place, micros > earlierMicros);
             return inPlace ? Verdict.LEFT_OUT : withhold();
-        } else if (find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE || isLate(last != NOWHERE && micros >= earlierMicros)) {
+        } else if (find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE
+                || isLate(last != NOWHERE && micros >= earlierMicros)) {
             return withhold();
         }
         add(event.digest());
@@ -263,8 +264,8 @@ public final class TailMatcher {
     /** The tail from now on. */
     public EventTail tail() {
         List<Reporter> reporters = new ArrayList<>(others);
-        reporters.add(
-                new Reporter(host, boot, tag, skipped, next, last, plainAt, untimedMet, mirrors, strayed, micros, takenMicros));
+        reporters.add(new Reporter(
+                host, boot, tag, skipped, next, last, plainAt, untimedMet, mirrors, strayed, micros, takenMicros));
         return new EventTail(
                 Arrays.copyOf(entries, size),
                 start,
