@@ -188,8 +188,8 @@ final class Attempt {
     /** Whether one copy could be refused so, and another succeed. */
     private boolean mayDifferByCopy(Problem problem) {
         if (problem == Problem.HALTED) {
-            // As a revocation does, a halt may come between two copies.
-            return mayDifferByCopy(Problem.DENIED);
+            // As a revocation does, a halt may come between two copies. But no lane outlasts it.
+            return !(op() instanceof AgentRequest.Open) && mayDifferByCopy(Problem.DENIED);
         }
         return switch (op()) {
             case AgentRequest.Post _ ->
