@@ -12,8 +12,9 @@ if TYPE_CHECKING:
 class HopmailError(Exception):
     """A call was refused, or had no answer in time.
 
-    `code` is one of the HTTP API's, and `problem` is the whole answer if there was one. `in_doubt` says that the call
-    may have taken effect all the same. `saved` is how many of a sender's messages, from the first on, are known saved.
+    `code` is one of the HTTP API's, or `unsettled`, `forked` or `untrusted`. `problem` is the whole answer if there was
+    one. `in_doubt` says that the call may have taken effect all the same. `saved` is how many of a sender's messages,
+    from the first on, are known saved.
     """
 
     def __init__(self, code: str, detail: str, problem: Json | None = None, in_doubt: bool = False) -> None:

@@ -26,7 +26,7 @@ public interface Agent {
     default void onTimer(Turn turn, Timer timer) {}
 
     /**
-     * Hears, in its place among the mail, that a hop did not happen. Unless the agent has moved since, it is where it was, but local effects that name no host are still for the
+     * Hears that a hop did not happen. This can come before earlier messages. Unless the agent has moved since, it is where it was, but local effects that name no host are still for the
      * hop's, and so are refused. {@code turn.hop(turn.host())} chooses this one, from the next turn on.
      */
     default void onHopFailed(Turn turn, HopFailure failure) {}

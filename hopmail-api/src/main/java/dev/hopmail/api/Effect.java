@@ -80,8 +80,8 @@ public record Effect(
     }
 
     /**
-     * No attempt starts later than that long after its turn. Wrong clocks make that time neither longer nor shorter. Of several
-     * limits the earliest counts.
+     * No attempt starts later than that long after its turn. One wrong clock makes that time neither longer nor shorter, but
+     * most servers' clocks together can end it early. Of several limits the earliest counts.
      */
     @NeedsLevel(8)
     public Effect within(Duration limit) {

@@ -9,7 +9,7 @@ public record Outcome(String id, String device, Status status, String detail) {
         REFUSED,
         /** Its deadline passed, or may have while its whole depot was down, and no attempt can have reached the device. */
         EXPIRED,
-        /** It may or may not have acted. The device's later commands wait until an operator resolves it. */
+        /** It may or may not have acted. Until an operator resolves it, this agent's later commands for the device wait, and other agents' are refused. */
         UNKNOWN
     }
 }

@@ -182,7 +182,7 @@ public interface Turn {
 
     /**
      * Creates an agent on a host, with a message from this one. That message is the new agent's first, unless this
-     * agent's own earlier mail still waits for the name: then it keeps its place behind that mail, and others' mail may come before it too. If the name was ever
+     * agent's own earlier mail still waits for the name: then it keeps its place behind that mail, and other senders wait for both. If the name was ever
      * used, the message comes back through {@link Agent#onUndeliverable}, and other mail goes to whoever has the name. If
      * the type or the host is unknown, what this turn sends to the name afterwards comes back too, and the creation can be
      * tried again.

@@ -144,7 +144,7 @@ public interface Client extends AutoCloseable {
      */
     CompletableFuture<Void> recall(String agent, @Nullable String receiver, boolean discard);
 
-    /** Drops every message in a paused agent's mailbox, for good, except its own that came back. The audit trail records it. */
+    /** Drops every message in a paused agent's mailbox, for good, except its own that came back, outcomes and word of failed hops. The audit trail records it. */
     CompletableFuture<Void> purge(String agent);
 
     /** As {@code Turn.retire}. */

@@ -7,7 +7,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Each event takes effect once and in order, or a gap stands in its very place. Equal events may be read in any way that fits. */
 final class EventsOnce {
@@ -23,20 +26,49 @@ final class EventsOnce {
         }
     }
 
+    /** No event comes after one of a later tick of the station's clock, and a tick that lacks events has a gap among or beside them. */
+    static void checkTicks(List<Station.Event> made, Collection<Object> heard, ToLongFunction<Station.Event> tickOf) {
+        SortedMap<Long, Integer> lacking = new TreeMap<>();
+        made.forEach(event -> lacking.merge(tickOf.applyAsLong(event), 1, Integer::sum));
+        long tick = 0;
+        boolean afterGap = false;
+        for (Object message : heard) {
+            if (message instanceof Station.Event event) {
+                long next = tickOf.applyAsLong(event);
+                if (next < tick) {
+                    throw new Violation("EventsOnce", event + " came after an event of a later tick");
+                }
+                lacking.computeIfPresent(next, (_, count) -> count == 1 ? null : count - 1);
+                if (afterGap) {
+                    lacking.subMap(tick, next + 1).clear();
+                }
+                tick = next;
+            }
+            afterGap = message instanceof EventGap;
+        }
+        if (!lacking.isEmpty()) {
+            throw new Violation("EventsOnce", "these ticks lack so many events, and have no gap: " + lacking);
+        }
+    }
+
     /**
      * {@code mayBeLost} says which events a gap can excuse.
      *
-     * @param mayBeLate whether an event that a failing disk has refused may still come, if another gap follows it
+     * @param mayBeLate whether an event that a failing disk has refused may still come, if a gap follows before any event in its place
      */
     static void checkPlaces(
             List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost, boolean mayBeLate) {
-        int lastGap = heard.stream().map(EventGap.class::isInstance).toList().lastIndexOf(true);
         // The numbers of events that the messages so far can account for.
         BitSet passed = new BitSet();
         passed.set(0);
+        // The same for readings in which a late event has come, and its gap has yet to.
+        BitSet owing = new BitSet();
         int count = 0;
         for (Object message : heard) {
             BitSet next = new BitSet();
+            if (message instanceof EventGap) {
+                passed.or(owing);
+            }
             for (int at = passed.nextSetBit(0); at >= 0; at = passed.nextSetBit(at + 1)) {
                 if (message instanceof EventGap) {
                     next.set(at);
@@ -47,16 +79,18 @@ final class EventsOnce {
                     next.set(at + 1);
                 }
             }
-            if (mayBeLate
-                    && count < lastGap
-                    && made.subList(0, passed.length() - 1).contains(message)) {
-                next.or(passed);
+            passed.or(owing);
+            owing = new BitSet();
+            int first = made.indexOf(message);
+            if (mayBeLate && first >= 0) {
+                owing.or(passed);
+                owing.clear(0, first + 1);
             }
-            if (next.isEmpty()) {
+            if (next.isEmpty() && owing.isEmpty()) {
                 int due = passed.nextSetBit(0);
                 throw new Violation(
                         "EventsOnce",
-                        "message " + count + " is " + message + ", first made as event " + made.indexOf(message)
+                        "message " + count + " is " + message + ", first made as event " + first
                                 + ", where event " + due + " was due. Before it came "
                                 + List.copyOf(heard).subList(Math.max(0, count - 4), count));
             }

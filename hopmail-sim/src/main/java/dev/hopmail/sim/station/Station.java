@@ -62,6 +62,10 @@ final class Station {
         return tickMillis >= 100;
     }
 
+    long tickOf(Event event) {
+        return event.millis() / tickMillis;
+    }
+
     void change() {
         int point = dice.between(0, POINTS - 1);
         long millis = (FIRST_MILLIS + world.now() / World.MILLI) / tickMillis * tickMillis;

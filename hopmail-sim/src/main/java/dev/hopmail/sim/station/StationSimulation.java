@@ -112,7 +112,9 @@ public final class StationSimulation {
         world.runFor(15 * World.SECOND);
         EventsOnce.checkNoneTwice(station.events, heard.values());
         // Once one of two hosts has withheld equal events, their places within that tick are not certain.
-        if (story != Story.STANDBY || !station.hasCoarseClock()) {
+        if (story == Story.STANDBY && station.hasCoarseClock()) {
+            EventsOnce.checkTicks(station.events, heard.values(), station::tickOf);
+        } else {
             EventsOnce.checkPlaces(station.events, heard.values(), this::mayBeLost, story == Story.FAILING_DISK);
         }
     }
