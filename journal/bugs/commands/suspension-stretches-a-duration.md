@@ -19,3 +19,8 @@ Most servers' clocks are now enough. The host judges by the time that they agree
 ## Cost
 
 Waiting commands and reads expire when most servers' clocks jump ahead. So may commands that are recorded up to 10 s later, or that hop to a depot whose clocks are ahead. The outcome is true. Nothing helps if most servers' clocks missed the time too.
+
+## A bug of the first fix
+
+`hopmail verify` then found commands that expired at once, though only one server's clock was wrong at a time. A clock that was set back and mended counted as a leap for ten minutes, and a member's word of a leap counted for 10 s after its clock was mended.
+Leaps now add up with their signs, and only word from the last half second counts. `SteadyClockTest.clocksThatAreWrongOneAtATimeEndNone` failed in both directions before that.

@@ -5,6 +5,7 @@ import dev.hopmail.core.node.Feature;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ final class SteadyClock {
     // Machines that wake together may set their clocks minutes apart.
     private static final long LEAP_KEPT_NANOS = 600_000_000_000L;
 
+    // An older word may be of a clock that has since been mended.
+    private static final long FRESH_NANOS = 500_000_000;
+
     /** The offset at which this clock would show a member's time with its leaps. */
     private record Claim(long offsetMicros, long nanos) {}
 
@@ -53,7 +57,7 @@ final class SteadyClock {
     private final Set<String> answeredSinceLeap = new HashSet<>();
     private long waitsUntilNanos;
 
-    /** How far its wall clock has leapt ahead, without this clock following. */
+    /** How far its wall clock has leapt ahead, without this clock following. One that was set back and mended has not. */
     private long leaptMicros;
 
     private long lastLeapNanos;
@@ -100,7 +104,7 @@ final class SteadyClock {
         long leap = wallLeadMicros() - wallLeadMicros;
         wallLeadMicros += leap;
         if (Math.abs(leap) > BEHIND_MICROS) {
-            leaptMicros = Math.max(0, leaptMicros + leap);
+            leaptMicros += leap;
             lastLeapNanos = now;
         } else if (now - lastLeapNanos > LEAP_KEPT_NANOS) {
             leaptMicros = 0;
@@ -116,8 +120,8 @@ final class SteadyClock {
     private void followLeaps() {
         claims.values().removeIf(claim -> env.nanos() - claim.nanos > 2 * RENEWAL_NANOS);
         long[] offsets = LongStream.concat(
-                        LongStream.of(offsetMicros + leaptMicros),
-                        claims.values().stream().mapToLong(Claim::offsetMicros))
+                        LongStream.of(offsetMicros + Math.max(0, leaptMicros)),
+                        claims.keySet().stream().mapToLong(this::claimOf))
                 .sorted()
                 .toArray();
         long vouched = offsets[(offsets.length - 1) / 2];
@@ -126,8 +130,18 @@ final class SteadyClock {
         }
     }
 
+    /** Word of a leap that is not fresh counts for nothing, and its member is asked again at once. */
+    private long claimOf(String member) {
+        Claim claim = Objects.requireNonNull(claims.get(member));
+        if (claim.offsetMicros - offsetMicros > BEHIND_MICROS && env.nanos() - claim.nanos > FRESH_NANOS) {
+            asked.computeIfPresent(member, (_, last) -> new Asking(last.term, env.nanos() - RENEWAL_NANOS));
+            return offsetMicros;
+        }
+        return claim.offsetMicros;
+    }
+
     private void set(long offset) {
-        leaptMicros = Math.max(0, leaptMicros - Math.max(0, offset - offsetMicros));
+        leaptMicros -= Math.clamp(offset - offsetMicros, 0, Math.max(0, leaptMicros));
         offsetMicros = offset;
         settings++;
     }
@@ -175,7 +189,10 @@ final class SteadyClock {
     GroupFrame.Time answer(GroupFrame.AskTime question) {
         noticeLeap();
         return new GroupFrame.Time(
-                question.nanos(), now(), doubtNanos, env.levels().has(Feature.ONE_VERDICT) ? leaptMicros : 0);
+                question.nanos(),
+                now(),
+                doubtNanos,
+                env.levels().has(Feature.ONE_VERDICT) ? Math.max(0, leaptMicros) : 0);
     }
 
     /** A follower takes the latest time that the answer allows, and notes the doubt. A leader's clock never goes back. */

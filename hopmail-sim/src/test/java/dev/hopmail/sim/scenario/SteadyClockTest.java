@@ -187,6 +187,23 @@ class SteadyClockTest {
         assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(status);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-120", "120"})
+    void clocksThatAreWrongOneAtATimeEndNone(long seconds) {
+        closeWithin(60);
+        for (int turn = 0; turn < 6; turn++) {
+            SimMachine machine = grid.cluster.servers().get(turn % 3).machine();
+            machine.skewClock(seconds * 1_000_000);
+            grid.runSeconds(6);
+            machine.skewClock(0);
+            grid.runSeconds(1);
+        }
+        grid.failure = null;
+        grid.runSeconds(15);
+
+        assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(Outcome.Status.CONFIRMED);
+    }
+
     @Test
     void aDeadlineFromOutsideHoldsOnceMostSlowClocksAreMended() {
         setClocks(-120);
