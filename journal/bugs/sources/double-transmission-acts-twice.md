@@ -10,4 +10,4 @@
 
 **Test.** `faults/sources/double-transmission-acts-twice`
 
-**Cost.** The agent gets the copy without the time. A host that restarts between the two copies delivers both.
+**Cost.** The agent gets the copy without the time. A copy that comes behind a later change of its point is a gap. A host that restarts between the two copies delivers both.
