@@ -84,7 +84,7 @@ class SourceNamesTest {
     @Test
     void aRestoreThatLandsANewbornGivesItAMarkOfTheBackupsLevel() {
         Runnable mend = rig.drop(frame -> frame instanceof ParcelFrame.Piece);
-        var _ = source.neverRestarts().creating(Rig.TYPE).send("b", 1, "trip");
+        var _ = named("b1").creating(Rig.TYPE).send("b", 1, "trip");
         rig.runSeconds(1);
         MemoryStore store = new MemoryStore();
         rig.await(BackupJob.start(
@@ -94,7 +94,6 @@ class SourceNamesTest {
         rig.runSeconds(10);
         ClientNode later = rig.newClient();
         Source again = new ReceiptSource(later.source("ops/log", rig.await(later.era())));
-        assertThat(rig.await(again.neverRestarts().send("b", 1, "trip")).status())
-                .isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(rig.await(again.boot("b1").send("b", 1, "trip")).status()).isEqualTo(Receipt.Status.DUPLICATE);
     }
 }

@@ -1,0 +1,52 @@
+# The tests that changed for 0.8.0
+
+A model that wrote none of these changes read their diffs since `06001c99`, and asked what passes now that did not. The verdicts are model-labelled.
+It read no test that was only added, except `EventsOnce`. It ran the station's seeds, the judge and some mutants, but no fault script. Nobody else has checked its repairs.
+
+## Checkers and judges
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `EventsOnce`, with a standby and a coarse clock | **Weaker**, and it hid a bug. Mostly mended | It checked neither order nor loss. On `c1bd4d73`, seed 153 delivers an event 8 s after later ones. Ticks must now come in order, and one that lacks events needs a gap beside it. Order within a tick is still unchecked |
+| `EventsOnce`, with a failing disk | **Weaker**, partly mended | An event that the disk refused may come late, as in seed 197 on that commit. Any later gap excused it. Now the gap must come before the next event that is in order |
+| `EffectsOnce` | Stricter for holds and unknown outcomes, **weaker** for the new refusal | "Holds could not be checked" is accepted of any command that is 2.5 s old, or once a clock was set. It does not ask whether the roster was silent. `hopmail verify` does |
+| `Deadlines` | Stricter for late commands, **weaker** for early ends, by design | Two servers' clocks may end a duration. The promise changed so |
+| `SourceSimulation`, `StepSimulation` | Stricter | Nothing |
+| `hopmail verify` | **Weaker**, by design | The new refusal, outside calm spells |
+| The judge's line E23 | **Weaker**, by design | An end that most servers' clocks showed. Its case in `test_judge.py` was left failing. It now has one clock that shows the deadline |
+| The judge's `UNKNOWN` for unchecked holds | **Weaker**, now mended | It was accepted at any time. Servers must now have been failing. No record has had such a case yet |
+| The judge of spools and streams | Stricter | A gap for a removed host. That host's lost events now need one, and old jumps must be told |
+| The record check's layout `upgrade` | Rightly obsolete in part | It no longer tries an order of the new level too early. The steps that went were level 8's |
+
+## Tests, rigs and mutants
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `HoldUpgradeTest`, `UndeclaredReceiptsTest`, three tests `theReleaseBefore…`, two of `RollingUpgradeTest`, level 7 in `CarriedBacklogTest`, and two mutants | Rightly obsolete | No cluster runs at level 7, and level 9 adds no action |
+| `SourceUpgradeTest` | As strict for stored marks, in `OldMarksTest` and `SourceNamesTest`. The rest is obsolete | Nothing at a level that runs |
+| `aRestoreThatLandsANewborn…` | **Weaker**, now mended | At levels 8 and 9 it told nothing, and `restore-lands-at-newest-level` survived. It now uses a rule in which they differ |
+| `SteadyClockTest`, `DeclaredCommandsTest`, `aJumpOfEveryClockEndsACommand` | **Weaker**, by design | Most servers' clocks end a duration. Each demands the exact outcome |
+| `aHostThatFreezesAfterItsLastCheck…` | Another claim | It was an expected failure, and now tests that the device is blocked. The late write is still a known issue, with no test |
+| `LostTimeTest.aShorterPause…` | **Weaker** on serving and stricter on data, by design | A stall after a suspension of 1 to 10 s |
+| `WitnessTest` | As strict | Nothing. The case that still fails is an expected failure |
+| `LargeLoadTest` | **Weaker**, by design | A slower first load on a line, which is now probed |
+| `SourceEpochsTest`, `RandomRestoresTest`, `HoldInForceTest`, `AgentLoaderTest`, `TailRulesTest`, `HeldGrid` | As strict | Nothing. Their scenes follow new rules |
+| `HoldLoopholesTest`, `RightsTest`, `KitTest`, the console's tour | Stricter | Nothing. `KitTest` had demanded the bug |
+| `WireTest`, `Iec104Test`, `NeoScadaTest` | Stricter | Interrogations after a command, without which nothing is confirmed |
+| The simulator's `Disaster` and `Administrator` | Slightly **weaker**, and on no author's list | A restore's last tries meet no damaged spill file and no restart for an upgrade. They claim a healed cluster, so that is right. An order to finalise may be refused as invalid |
+| `SimSpoolDisk.full` | **Weaker** in `SpoolTest`'s seeds | They no longer leave part of a failed append. The station's seeds do |
+| `SiteOperator`, `SplitSitesTest` | As strict | Nothing. A calm failover overrides the hosts only if some were lost |
+| Mutants that follow the code | As strict, in those that were run | Nothing |
+
+## Scripts
+
+| Script | Verdict | What passes that did not |
+|---|---|---|
+| `both-sites-fail-over` | Stricter | Nothing. It demands the refusal, and the audit entry of `--without-hosts` |
+| `salvage-keeps-dropped-sites-map`, `salvage-drops-kept-sites-hold` | As strict | Nothing. They need the flag to make their split, and their checks are the same |
+| `other-masters-refusal-passes-for-ours`, `deploy-keeps-awaited-steps`, `old-token-outlasts-revocation` | Stricter | Nothing |
+| Five that exit with 3 if leaders lie elsewhere | **Weaker** | One that never sets its scene no longer fails a run. `run-all` fails only if over one in twenty cannot |
+| `upgrade-names-refused-formats` | Rightly obsolete in part | `upgrade` no longer scans a bundle, since 0.7.0's hosts refuse the same classes |
+| `bridge-that-goes-back-strands-messages`, `finalising-stops-undeclared-source`, `restore-drops-limits-only-when-told` | Rightly obsolete | They need level 7. `old-backup-keeps-approvals-and-sites` replaces the last |
+| `on-failure-is-deployed-before-finalising` | Rightly obsolete | Level 9 adds no API. Put it back when a level does |
+| Those that name another release or level | As strict | Nothing |
