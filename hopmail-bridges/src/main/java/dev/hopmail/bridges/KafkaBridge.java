@@ -164,7 +164,7 @@ public final class KafkaBridge {
                 for (String topic : settings.topics()) {
                     if (!ready && topics.ids().containsKey(topic)) {
                         bridge.uses(bridge.owner(List.of()))
-                                .claim("kafka " + topics.ids().get(topic), Uses.ALL_TOPICS);
+                                .claim("kafka " + topics.ids().get(topic), List.of(Uses.ALL_TOPICS));
                     }
                 }
                 noteIds(topics);

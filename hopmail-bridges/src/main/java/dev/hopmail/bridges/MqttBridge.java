@@ -152,10 +152,8 @@ public final class MqttBridge {
     /** Unnumbered messages go under the client id, which no other use has. */
     private void claimUse() throws IOException, InterruptedException {
         if (settings.position() != null) {
-            String filter = settings.source().contains("{topic}")
-                    ? settings.topics().stream().reduce(Uses::widened).orElse(Uses.ALL_TOPICS)
-                    : Uses.ALL_TOPICS;
-            bridge.uses(owner).claim("mqtt " + settings.source(), filter);
+            List<String> filters = settings.source().contains("{topic}") ? settings.topics() : List.of(Uses.ALL_TOPICS);
+            bridge.uses(owner).claim("mqtt " + settings.source(), filters);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.hopmail.bridges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps two uses of one topic from sharing a source's name. An agent has one mark for each name, so it would take one use's
@@ -12,31 +13,38 @@ final class Uses {
     /** The filter of a use whose sources' names do not depend on their topics. */
     static final String ALL_TOPICS = "#";
 
-    private static final int MOST_KEPT_CHARS = 64;
+    private static final int MOST_KEPT_CHARS = 32;
+    private static final int MOST_FILTER_CHARS = 200;
 
     /**
      * @param head what each of its agents' names begins with. It ends in a brace if that is the whole name
      * @param tail likewise what each ends with
-     * @param filter matches all its topics, and perhaps more
+     * @param filters match all its topics, and perhaps more
      */
-    private record Use(String owner, String head, String tail, String filter) {
+    private record Use(String owner, String head, String tail, List<String> filters) {
         static Use of(String note) {
-            String[] lines = note.split("\n", 4);
-            return new Use(lines[0], lines[1], lines[2], lines[3]);
+            List<String> lines = List.of(note.split("\n", -1));
+            return new Use(lines.get(0), lines.get(1), lines.get(2), lines.subList(3, lines.size()));
         }
 
         String note() {
-            return String.join("\n", owner, head, tail, filter);
+            return String.join("\n", owner, head, tail, String.join("\n", filters));
         }
 
         boolean mayMeet(Use other) {
             return (head.startsWith(other.head) || other.head.startsWith(head))
                     && (tail.endsWith(other.tail) || other.tail.endsWith(tail))
-                    && (filter.equals(other.filter) || MqttBridge.overlap(filter, other.filter));
+                    && filters.stream()
+                            .anyMatch(own -> other.filters.stream()
+                                    .anyMatch(its -> own.equals(its) || MqttBridge.overlap(own, its)));
         }
 
         Use covering(Use other) {
-            return new Use(owner, head, tail, widened(filter, other.filter));
+            return new Use(
+                    owner,
+                    head,
+                    tail,
+                    kept(Stream.concat(filters.stream(), other.filters.stream()).toList()));
         }
     }
 
@@ -56,11 +64,22 @@ final class Uses {
         tail = ends.substring(Math.max(0, ends.length() - MOST_KEPT_CHARS));
     }
 
+    /** Those that no other covers, or one that covers them all if they would not fit in a note. */
+    private static List<String> kept(List<String> filters) {
+        List<String> distinct = filters.stream()
+                .filter(filter -> filters.stream()
+                        .noneMatch(wide -> !wide.equals(filter)
+                                && wide.endsWith(ALL_TOPICS)
+                                && filter.startsWith(wide.substring(0, wide.length() - 1))))
+                .distinct()
+                .toList();
+        return String.join("\n", distinct).length() <= MOST_FILTER_CHARS
+                ? distinct
+                : List.of(distinct.stream().reduce(distinct.getFirst(), Uses::widened));
+    }
+
     /** An MQTT filter that matches all that either does. */
-    static String widened(String one, String other) {
-        if (one.equals(other) && one.length() <= MOST_KEPT_CHARS) {
-            return one;
-        }
+    private static String widened(String one, String other) {
         int same = 0;
         for (int i = 0; i < Math.min(MOST_KEPT_CHARS, Math.min(one.length(), other.length())); i++) {
             if (one.charAt(i) != other.charAt(i)) {
@@ -76,9 +95,9 @@ final class Uses {
      *
      * @param naming differs between uses whose sources' names cannot be the same
      */
-    void claim(String naming, String filter) throws IOException, InterruptedException {
+    void claim(String naming, List<String> filters) throws IOException, InterruptedException {
         String keys = "uses/" + Owner.digest(List.of(naming)) + "/";
-        Use mine = new Use(owner.id(), head, tail, widened(filter, filter));
+        Use mine = new Use(owner.id(), head, tail, kept(filters));
         while (true) {
             List<Use> uses = new ArrayList<>();
             for (String note = roster.get(keys + 0); !note.isEmpty(); note = roster.get(keys + uses.size())) {

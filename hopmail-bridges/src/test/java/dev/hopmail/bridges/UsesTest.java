@@ -27,7 +27,8 @@ class UsesTest {
         Owner owner =
                 new Owner("cluster", Owner.digest(List.of(agent, filter.startsWith("b") ? "b" : "")), prefix, takeOver);
         try {
-            new Uses(new RosterNotes(this::swap, prefix, new Warnings()), owner, agent).claim("{topic}", filter);
+            new Uses(new RosterNotes(this::swap, prefix, new Warnings()), owner, agent)
+                    .claim("{topic}", List.of(filter.split(" ")));
             return "";
         } catch (IOException refusal) {
             return String.valueOf(refusal.getMessage());
@@ -43,7 +44,9 @@ class UsesTest {
         "f-{key}, g-{key}, a/+, false",
         "{key}-in, {key}-out, a/+, false",
         "audit, audit-2, a/+, false",
-        "f-{key}, f-{key}, b/+, false"
+        "f-{key}, f-{key}, b/+, false",
+        "f-{key}, f-{note}, b/+ c/+, false",
+        "f-{key}, f-{note}, b/+ a/1, true"
     })
     void aSecondUseIsRefusedOnlyIfItCanMeetTheFirst(String first, String second, String filter, boolean refused)
             throws Exception {
