@@ -43,6 +43,12 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A source declares its name and its epochs](source-epochs.md) |
 | | [Rejecting a message](rejecting-messages.md) |
 | | [The control plane](control-plane.md) |
+| | [One verdict for each attempt](one-verdict.md) |
+| | [What follows a device](device-history.md) |
+| | [The hosts break the tie between two sites](hosts-break-the-tie.md) |
+| | [Moves of members](member-moves.md) |
+| | [A reply that came in time](timely-replies.md) |
+| | [Steps that cost the product of two limits](products-of-limits.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
 | | [Spreading load over servers](load-spreading.md) |
 | | [Telling the home](telling-the-home.md) |
@@ -127,6 +133,10 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Races in CI, and its time](races-in-ci.md) |
 | | [Checks side by side](parallel-checks.md) |
 | | [Thousands of hosts on one machine](shared-processes.md) |
+| | [The tests that changed for 0.8.0](changed-tests-0.8.0.md) |
+| | [Three seeds of 0.7.0 were the simulator's faults](three-seeds-settled.md) |
+| | [Documents that contradicted each other](contradictions.md) |
+| | [Making a green run predict the next](predictable-ci.md) |
 | **Correctness** | [One file for each bug, by subject](bugs/README.md) |
 | | [What the fixes cost together](cost-of-fixes.md) |
 | | [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) |

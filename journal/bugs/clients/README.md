@@ -2,13 +2,18 @@
 
 The Java and Python clients, the HTTP API, the command line and the console. [The index](../README.md) lists the other folders.
 
+- [A Python call waited out a frozen server](python-call-waits-out-frozen-server.md)
 - [A broadcast to a mistyped host or type was done](broadcast-to-mistyped-host-is-done.md)
 - [A caller that pipelined over 1 MiB was told that it had hung up](pipelined-large-message-refuses-opening.md)
+- [A client gave up on a balancer](balancer-of-mostly-dead-servers.md)
 - [A client of a large cluster ran out of open files](client-keeps-every-socket.md)
 - [A client's frame could decode to millions of objects](clients-frame-decodes-to-millions-of-objects.md)
 - [A closed Java sender forgot a lane's numbers](closed-java-sender-forgets-its-numbers.md)
 - [A feed's cursor could outgrow a URL](cursor-outgrows-a-url.md)
+- [A file in Latin-1 got no cause](file-in-latin-1-gets-no-cause.md)
 - [A forgotten lane took a repeat for new](forgotten-lane-takes-repeat-for-new.md)
+- [A hold hung after its client was closed](hold-hangs-after-close.md)
+- [A huge message wedged a Python sender](huge-message-wedges-python-sender.md)
 - [A quick election stranded calls](quick-election-strands-calls.md)
 - [A read of a feed hung after its client was closed](feed-read-hangs-after-close.md)
 - [A refused upload saw a closed connection](refused-upload-sees-a-closed-connection.md)
@@ -18,6 +23,7 @@ The Java and Python clients, the HTTP API, the command line and the console. [Th
 - [An order that the gateway refused could still act](gateway-refusal-is-not-counted.md)
 - [Ctrl-C made the Python sender skip a message](python-interrupt-loses-a-message.md)
 - [Dead links and misleading notes in the console](console-small-faults.md)
+- [One agent stalled all of `send_many`](send-many-stalls-on-one-agent.md)
 - [Python called a saved broadcast refused](python-broadcast-refused-but-sent.md)
 - [Python called saved mail refused](python-refuses-mail-that-is-saved.md)
 - [Python's `close` returned though unsettled mail had failed](python-close-hides-failed-mail.md)
@@ -32,5 +38,6 @@ The Java and Python clients, the HTTP API, the command line and the console. [Th
 - [The console rounded decimals](console-rounds-decimals.md)
 - [The console said that sending again could not double, and it did](console-send-doubles.md)
 - [The console showed old or unknown figures as current](console-stale-figures.md)
+- [The test kit's `crashMidHop` could kill nothing](crash-mid-hop-kills-nothing.md)
 - [`hopmail send` garbled one message and refused another](send-garbles-or-refuses-arguments.md)
 - [`why` and `history` left records out without saying so](why-is-silently-incomplete.md)

@@ -26,6 +26,7 @@ The replicated log, disks, elections and membership. [The index](../README.md) l
 - [A replacement dropped a sound server for one that was far behind](replacement-ends-before-it-is-safe.md)
 - [A second replacement did nothing](second-replace-does-nothing.md)
 - [A server could not be replaced by a spare that had just got a member](heir-is-a-member-already.md)
+- [A server that went back by seconds lost acknowledged mail](server-goes-back-by-seconds.md)
 - [A short pause of the old server let a lagging one take its place](pause-ends-replacement-early.md)
 - [A stale leader and two emptied disks of four were a quorum](two-empty-disks-of-four.md)
 - [A woken leader committed with two emptied disks](woken-leader-counts-empty-disks.md)

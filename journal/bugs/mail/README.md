@@ -6,6 +6,7 @@ Mail, hops, timers and the lives of agents. [The index](../README.md) lists the 
 - [A body that stalled on the line was called a bad request](stalled-upload-is-called-final.md)
 - [A broadcast counted discarded mail as reached](broadcast-counts-discarded-mail-as-reached.md)
 - [A caller that pipelined was told that it had hung up](pipelined-openings-are-refused.md)
+- [A caught limit of waits paused its agent](caught-wait-limit-pauses-agent.md)
 - [A closed lane forgot its number](k11-close-forgets-send-in-doubt.md)
 - [A creation overtook its creator's earlier mail](create-overtakes-send.md)
 - [A creator that kept trying behind its own mail had no alert](refused-creation-hides-missing-name.md)
@@ -23,9 +24,11 @@ Mail, hops, timers and the lives of agents. [The index](../README.md) lists the 
 - [A home waited only 3 s for the roster after a power cut](home-gives-up-on-a-silent-roster.md)
 - [A hopping agent's mail for a missing name had no alert](hopper-hides-unknown-receiver.md)
 - [A host never got its session from a leader whose map was late](leader-with-old-map-drops-an-offer.md)
+- [A large group of readings never ended](large-group-of-readings-never-ends.md)
 - [A late `recall --discard` dropped later mail](late-discard-drops-later-mail.md)
 - [A late copy of an order was obeyed again](late-purge-drops-later-mail.md)
 - [A letter that was repeated after a hop got no answer for up to 8 s](repeated-letter-gets-no-answer.md)
+- [A long kind paused the agent that was asked](long-kind-pauses-asked-agent.md)
 - [A null argument later halted the caller's application](null-argument-halts-caller.md)
 - [A parcel from a snapshot lost its recalls](repacked-parcel-loses-recalls.md)
 - [A recall dropped the rest of a broadcast](recall-ends-broadcast-early.md)
@@ -37,12 +40,14 @@ Mail, hops, timers and the lives of agents. [The index](../README.md) lists the 
 - [A refused `hopmail send` left its lane open](refused-send-leaves-lane.md)
 - [A refused message was applied, and the next was lost as its duplicate](java-refused-then-applied.md)
 - [A repeat on another server's console doubled](other-servers-console-doubles-send.md)
+- [A resolution came before its group's step](resolution-comes-before-group-step.md)
 - [A retirement was recorded over 30 s late](retirement-is-recorded-late.md)
 - [A saved broadcast was reported as refused](saved-broadcast-is-refused.md)
 - [A send after an unawaited `close` overtook earlier mail](send-after-close-overtakes.md)
 - [A send that was answered `not-saved` was applied](not-saved-then-applied.md)
 - [A spare could not be put to work as the manual says](spare-repeat-is-refused.md)
 - [A stopped broadcast was still sent](stopped-broadcast-is-still-sent.md)
+- [A time limit passed a reply that had come in time](time-limit-passes-timely-reply.md)
 - [A timer that asked for hosts never fired on an agent that kept hopping](asking-for-hosts-starves-timer.md)
 - [A timer waited for ever behind mail for the agent that it would create](timer-waits-for-the-agent-it-would-create.md)
 - [After two restarts of a host, its agents waited for each other](restarts-make-agents-wait-for-a-neighbour.md)
@@ -58,6 +63,7 @@ Mail, hops, timers and the lives of agents. [The index](../README.md) lists the 
 - [Discarded mail landed after a purge](k9-mail-lands-after-purge.md)
 - [Each message to a half-full mailbox walked its agent's whole outbox](half-full-mailbox-scans-whole-outbox.md)
 - [Mail for missing names held up a new agent's](missing-names-hold-up-other-mail.md)
+- [Mail passed the step of an empty group](mail-passes-step-of-empty-group.md)
 - [One cluster's console erased another's doubt](console-shares-doubts-between-clusters.md)
 - [Other content under a used number was called a duplicate](other-content-is-called-duplicate.md)
 - [Other mail passed a creating message that stayed behind its creator's](other-mail-passes-a-creating-message.md)

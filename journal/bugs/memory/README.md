@@ -2,6 +2,7 @@
 
 Memory, backlog and overload. [The index](../README.md) lists the other folders.
 
+- [235 people ended a server](people-fill-a-servers-heap.md)
 - [A Java reader ended one leader after another](java-reader-ends-each-leader.md)
 - [A backlog that was passed on to many idle neighbours overran the heap](backlog-for-idle-neighbours-overruns-heap.md)
 - [A backlog that was passed on to many names overran the heap](scattered-backlog-overruns-heap.md)
@@ -28,16 +29,19 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [A late report of memory made a depot refuse work](late-memory-report.md)
 - [A later broadcast passed one that was done](later-broadcast-passes-a-done-one.md)
 - [A leader took its own freed disk for another member's](compaction-passes-for-room-elsewhere.md)
+- [A listing of holds delayed the emergency stop by 17 s](listing-holds-delays-emergency-stop.md)
 - [A load that was put off never landed over a slow line](put-off-load-never-lands.md)
 - [A loop that sent until it was refused never ended in an inline callback](fill-from-callback-never-ends.md)
 - [A mesh jammed for good if its agents' state grew by a few bytes](mesh-that-counts-deadlocks.md)
 - [A mesh that noted a few hundred bytes a turn waited for good](mesh-that-logs-deadlocks.md)
 - [A message that waited for memory held the timer that would free it](held-message-holds-freeing-timer.md)
+- [A moved member ended the server that it joined](moved-member-ends-full-server.md)
 - [A reply that its sender never received was forgotten](unread-reply-is-forgotten.md)
 - [A ring of agents filled every queue in it, and stopped for good](ring-of-three-jams.md)
 - [A ring that multiplied its mail did not say why it stayed jammed](multiplying-ring-hides-its-cause.md)
 - [A server was sent the large values of all its depots' snapshots at once](snapshots-of-many-depots-add-up.md)
 - [A server with a small heap can run out of it while another is frozen](log-caches-of-many-depots-end-server.md)
+- [A slow load failed its host](slow-load-fails-its-host.md)
 - [A snapshot copied a whole busy depot](snapshot-of-busy-depot-ends-servers.md)
 - [A snapshot counted unspilled mail twice](snapshot-counts-unspilled-mail-twice.md)
 - [A timer that would free memory waited behind one that needed it](timer-waits-behind-held-timer.md)
@@ -53,7 +57,9 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [An agent with three million keys had each host declared down](many-keys-agent-downs-each-host.md)
 - [Depots could together outgrow a server that was down](depots-fill-a-server-that-is-down.md)
 - [Four agents that passed mail on one for one, in no fixed order, jammed for good](mesh-of-four-jams.md)
+- [Grants for a large fleet ended servers](many-grants-end-servers.md)
 - [History used up the disk quota of waiting mail, and held commands for good](history-fills-the-mail-quota.md)
+- [Hosts that returned to 2,000 holds ended their leader](many-holds-end-leader-as-hosts-return.md)
 - [Large deploys ended small servers](large-deploys-end-small-servers.md)
 - [Large turns got other agents' mail refused](large-turns-shut-others-out.md)
 - [Large turns in several depots ended every server, at every start](large-turns-in-many-depots-end-servers.md)
@@ -71,10 +77,12 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [One agent's kept replies ended servers at a snapshot](kept-replies-end-servers.md)
 - [One agent's outbox ended all servers, and again at each start](one-large-outbox-ends-all-servers.md)
 - [One agent's waiting commands ended all servers, and again at each start](waiting-commands-end-servers.md)
+- [One client's message made a hop read the whole backlog](client-letter-makes-hop-read-backlog.md)
 - [One large turn kept its agent from emptying the mailbox that filled memory](large-turn-waits-for-its-own-mailbox.md)
 - [One stalled gateway made another's reads expire](slow-gateway-starves-other-reads.md)
 - [Paused agents' stack traces ended every server](paused-agents-end-all-servers.md)
 - [Readings passed the budget, and ended servers](large-readings-kill-servers.md)
+- [Releasing 1,000 holds stalled a district](released-holds-stall-depot.md)
 - [Replies that had been read filled a small server](read-replies-fill-small-server.md)
 - [Replies that were read long ago stopped their agent for good](kept-replies-stop-agent.md)
 - [Returned mail passed every cap, and then waited behind the order that needed its memory](returned-mail-fills-memory.md)
@@ -82,6 +90,8 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [Several depots counted on the same free room](depots-count-on-the-same-room.md)
 - [Several messages with very many keys could fill a heap](many-keyed-messages-fill-the-heap.md)
 - [Small waiting messages filled a client's heap](small-waiting-mail-ends-client.md)
+- [Tails with a few large messages ended two servers](uneven-tails-end-servers.md)
+- [The emergency stop ended each leader in turn](emergency-stop-ends-servers.md)
 - [The hints of many depots could add up to a server's whole budget](hints-of-many-depots-add-up.md)
 - [The map, devices, audit trails and pointers were not counted](roster-and-audit-are-not-counted.md)
 - [Timers stayed held after the crowd that shrank their share had gone](timers-stay-held-after-crowd-has-gone.md)

@@ -5,14 +5,18 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [A backlog held a command up, and let a message outrun its blame](backlog-outruns-blame.md)
 - [A bad canary widened while its paused agent moved between depots](canary-misses-moving-agent.md)
 - [A broadcast that the old code rejected could withdraw a canary](rejected-broadcast-withdraws-canary.md)
+- [A bug in the planner would have ended a server](planner-bug-ends-server.md)
 - [A burst of orders took minutes, and a drain acted after a later undrain](parallel-roster-orders.md)
 - [A busy agent was paused for its neighbour's crash](busy-neighbour-is-paused-for-killers.md)
+- [A canary could pass an agent that had just left](canary-passes-unseen-leaver.md)
 - [A canary could write a sealed type's new case, which the old code cannot read](canary-misses-sealed-types.md)
 - [A canary forgot a rejection as it widened](canary-forgets-rejection-as-it-widens.md)
 - [A canary forgot its rejections at an election](canary-forgets-rejections-at-election.md)
 - [A canary ran beside a version that it was never compared with](canary-beside-version-never-compared.md)
 - [A client's message that called System.exit could not be seen or skipped](exit-on-outside-mail-cannot-be-skipped.md)
 - [A connector's exception ended every host](unprintable-exception-ends-every-host.md)
+- [A copy's own queue unseated its leader](copy-unseats-its-leader.md)
+- [A deploy took a namesake for a step's context](deploy-takes-namesake-for-same-context.md)
 - [A deployed type was refused for good](new-type-refused-after-deploy.md)
 - [A district that had not formed was moved, and never formed](stale-formed-moves-unformed-group.md)
 - [A down host's move waited five minutes under a new leader](down-hosts-move-waits-under-new-leader.md)
@@ -34,19 +38,26 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [A leader whose line dropped large packets kept leading](leader-behind-mtu-black-hole-keeps-leading.md)
 - [A leader with an old map drained a running host](old-map-drains-new-host.md)
 - [A leader with no file descriptors keeps leading](leader-without-descriptors-keeps-leading.md)
+- [A list of 5,000 hosts never crossed a thin line](list-of-hosts-never-crosses-thin-line.md)
 - [A listing left out a district](listing-from-an-old-map.md)
+- [A long copy made its newcomer weak](long-copy-makes-newcomer-weak.md)
 - [A long reason paused its agent, and its command was never given](long-reason-pauses-its-agent.md)
 - [A machine that joined again went on running a removed host](start-keeps-removed-host.md)
+- [A moved member made a backup start over](moved-member-restarts-backup.md)
 - [A new district is founded on a server that its full disk has stopped](new-district-is-given-to-full-server.md)
 - [A parked agent that was paused or retiring was not listed as parked](parked-agent-is-not-listed.md)
 - [A pause hid a failure from its canary](pause-hides-failure-from-canary.md)
 - [A pause of 3 s restarted a snapshot's transfer](hiccups-restart-snapshot-transfer.md)
 - [A process that ran out of file descriptors ended](out-of-file-descriptors.md)
+- [A refused host dialled at full speed](metered-host-redials-at-full-speed.md)
 - [A refused second process replaced its host's labels and devices](second-process-describes-host.md)
 - [A restarted host stayed drained](late-stopping-drains-running-host.md)
 - [A restarted host was no witness of a depot that it had passed through](restarted-host-forgets-passed-depot.md)
+- [A restored host on a thin line could never command again](report-of-locks-never-crosses-thin-line.md)
 - [A retry passed on another turn](retry-passes-on-another-turn.md)
 - [A second restart of a process that was catching up stalled its group](second-restart-stalls-groups.md)
+- [A server that had missed 400 edits never got the map](returning-server-never-gets-the-map.md)
+- [A server that lost its last depot never got another](relieved-servers-never-get-depots-again.md)
 - [A server whose folder had missed the level ended at each start](missed-level-ends-server-at-each-start.md)
 - [A silent host's agents were rescued to that same host](one-silent-host-counts-as-two.md)
 - [A slow listing missed an agent that moved meanwhile](slow-listing-misses-moved-agent.md)
@@ -73,6 +84,7 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [An agent whose messages each ended one host was never paused](each-message-ends-one-host.md)
 - [An alert that lasted under 5 s left no event](short-alert-leaves-no-event.md)
 - [An election during a host's waiting move stranded its agents](election-during-waiting-move-strands-agents.md)
+- [An inherited step lost its context's type](inherited-step-loses-its-context-type.md)
 - [An innocent agent crawled after losing two hosts](watchdog-agent-crawls-after-host-losses.md)
 - [An interrupted init could not be repeated](interrupted-init-cannot-be-repeated.md)
 - [An unreadable `map` kept a server from starting](unreadable-map-stops-server.md)
@@ -93,6 +105,7 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [Libraries could not reopen a bundle's resources](bundled-log4j-loses-its-configuration.md)
 - [Moves of hosts that stranded agents](moves-that-strand-agents.md)
 - [New agents ran before their jar had come](rollback-twice-pauses-new-agents.md)
+- [No move ended while the map kept changing](busy-map-keeps-moves-from-ending.md)
 - [One bad message behind queued hops ended every host on the round](poison-behind-hops-ends-every-host.md)
 - [One call of System.exit ended four hosts](one-exit-ends-several-hosts.md)
 - [One failed launch ended `hopmail start`](jdk-update-ends-start.md)
@@ -103,11 +116,13 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [Replacing a server that had never started wedged its groups](replaced-before-first-start.md)
 - [Restarts of its host paused an agent that only waited for room](restarts-pause-a-waiting-agent.md)
 - [Some fault scripts took their setup for granted](scripts-assume-their-setup.md)
+- [Stations' point lists outgrew the join token](point-lists-outgrow-the-join-token.md)
 - [Status and the console gave different counts of agents](agents-are-counted-two-ways.md)
 - [Status hid two full disks](status-hides-two-full-disks.md)
 - [The bench's added server was only a spare](bench-added-only-a-spare.md)
 - [The console misnamed failures, and cut long values](console-blames-the-wrong-thing.md)
 - [The loss of one site stalled homes](lost-site-stalls-homes.md)
+- [The planner pushed operators' entries out of the audit trail](planner-leans-on-the-audit-trail.md)
 - [The repeat of a deploy that was called off said that it had worked](called-off-deploy-repeats-as-success.md)
 - [The simulator audited a member that had stopped](audit-of-a-stopped-member.md)
 - [The test kit did not wait for work beside a parked agent or an alert](testkit-returns-early-beside-alert.md)

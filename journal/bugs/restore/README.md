@@ -16,6 +16,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A cut had a withheld repeat, but not the turn that made it](cut-keeps-repeat-that-its-agent-lacks.md)
 - [A cut had an unlock without the repeat that it followed](unlock-between-the-seals.md)
 - [A dead restore came back over the one that was run in its place](dead-restore-outranks-its-rerun.md)
+- [A dead restore's era came back through an emptied server](dead-restore-returns-through-emptied-server.md)
 - [A device that another host had worked acted again after a restore](device-lent-to-another-host-is-not-locked.md)
 - [A district that was added after a restore repeated commands](new-district-repeats-commands.md)
 - [A district that was added again after a restore never formed](district-added-again-never-forms.md)
@@ -24,6 +25,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A drill took over the cluster in use](drill-takes-over-the-cluster-in-use.md)
 - [A drill worked a real device](drill-host-works-real-device.md)
 - [A drill's backup blocked the live cluster's folder](drill-backup-takes-over-the-folder.md)
+- [A failover of an earlier founding passed for a split](rehearsed-failover-stops-new-cluster.md)
 - [A fault script depended on which inode a new folder got](second-upgrade-in-place-waits.md)
 - [A former cluster's founding mark stalled a new district](old-mark-stalls-new-district.md)
 - [A group that had lost commits went on acknowledging](group-that-went-back-goes-on.md)
@@ -32,17 +34,20 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A host could miss its one live seed for over a minute](host-misses-its-one-live-seed.md)
 - [A host that had changed district was no witness of its former depot](moved-host-is-no-witness.md)
 - [A host with a hung disk missed a restore](hung-host-disk-misses-restore.md)
+- [A large hop waited while a site rejoined](large-hop-waits-while-site-rejoins.md)
 - [A late host's lost commands on a shared connector were dropped](late-host-loses-its-shared-losses.md)
 - [A later host with an empty folder locked nothing](later-host-with-empty-folder-locks-nothing.md)
 - [A lock did not follow a rewired device](lock-does-not-follow-rewired-device.md)
 - [A majority that missed a restore's announcement went on serving](majority-misses-the-announcement.md)
 - [A moved device acted twice when the host that had worked it reported late](late-host-leaves-moved-device-unlocked.md)
+- [A rebuilt roster kept a dropped type for ever](lost-roster-keeps-dropped-type.md)
 - [A replaced host left no lock](replaced-host-leaves-no-lock.md)
 - [A restore admitted a revoked host, or a removed server](restore-admits-revoked-host.md)
 - [A restore announced a hold that older servers did not keep](hold-is-announced-but-not-kept.md)
 - [A restore brought back a removed grant](restore-brings-back-removed-grant.md)
 - [A restore by a revoked admin locked everyone out](revoked-restorer-locks-everyone-out.md)
 - [A restore crashed when the roster's leader died during its survey](restore-crashes-when-roster-leader-dies.md)
+- [A restore ended the two-site layout without a word](restore-ends-two-sites-unseen.md)
 - [A restore forgot a revocation that all servers knew](restore-forgets-revocation-that-all-servers-know.md)
 - [A restore forgot revocations that no server still knew](restore-forgets-later-revocation.md)
 - [A restore forgot the removal of a server](restore-forgets-removal-of-server.md)
@@ -57,9 +62,12 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A restore repeated the command of a creation's message](restore-repeats-first-message.md)
 - [A restore took back where devices are](restore-keeps-old-devices.md)
 - [A restored backup of 0.3.0 was not held](restore-of-030-backup-is-not-held.md)
+- [A restored backup of 0.6.0 could not fail over](old-backup-keeps-approvals-and-sites.md)
 - [A running backup reported cuts whose files were gone](running-backup-reports-cuts-whose-files-are-gone.md)
 - [A salvage believed hops and retirements that a restore had undone](salvage-takes-undone-future.md)
+- [A salvage dropped a hold that only the dropped site had released](salvage-drops-kept-sites-hold.md)
 - [A salvage dropped the one sound copy of a halted group](salvage-prefers-halted-log-to-sound-one.md)
+- [A salvage kept the dropped site's map](salvage-keeps-dropped-sites-map.md)
 - [A salvage lost mail that was acknowledged at its question](salvage-loses-mail-taken-at-its-question.md)
 - [A salvage missed the side that `trust-disk` had left behind](salvage-misses-fork-without-election.md)
 - [A salvage preferred an emptied cluster to the backup](salvage-prefers-emptied-cluster-to-backup.md)
@@ -92,8 +100,12 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [After going back to 0.3.0, the next upgrade was held](second-upgrade-is-held.md)
 - [An emptied cluster hid a host's lost disk](emptied-cluster-hides-a-hosts-lost-disk.md)
 - [An old cluster served beside the restored one](old-cluster-serves-beside-restored-one.md)
+- [An older command restored without the newer guards](old-restore-command-drops-approvals.md)
 - [An older copy of a host's folder locked nothing](older-host-folder-locks-nothing.md)
 - [An order to a drill turned the real cluster's folder to the drill](drill-rewrites-the-folder-in-use.md)
+- [Both sites could fail over](both-sites-fail-over.md)
+- [Clients trusted a server that a restore had forgotten](forgotten-server-is-trusted-after-restore.md)
+- [Containers deleted each other's notes in shared memory](containers-delete-each-others-notes.md)
 - [Copies of different moments restored as healthy, and lost agents](restore-of-copies-made-in-turn.md)
 - [Copies of running servers restored as healthy](restore-of-hot-copies.md)
 - [Emptied servers raised no alert after an earlier restore](emptied-after-restore-raises-no-alert.md)
@@ -106,10 +118,13 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [Near quorums refused the restore that a lost region calls for](near-quorum-blocks-restore-of-lost-region.md)
 - [New mail passed for a repeat after a salvage](salvaged-sender-passes-for-repeat.md)
 - [One follower's hung disk held a single backup for ever](hung-snapshot-holds-a-backup.md)
+- [One host's key could stop a restored fleet](late-host-stops-the-fleet.md)
 - [One old disk founded a second log when a group moved back](moves-back-elect-on-old-disk.md)
 - [One old disk from before a restore lost mail that was acknowledged after it](old-disk-from-before-restore.md)
 - [One wrong clock pruned all kept cuts](one-wrong-clock-prunes-all-kept-cuts.md)
 - [Operators refused a restored server that had been replaced](restored-server-stays-revoked.md)
+- [Reinstalled servers passed for a new cluster](old-hosts-show-that-a-cluster-is-not-new.md)
+- [Replacing one lost server waited for the other](replace-waits-for-second-lost-server.md)
 - [Restart evidence vouched for an old folder after `trust-disk`](old-folder-after-trust-disk.md)
 - [Restored servers refused one that had been replaced since the backup](restored-servers-refuse-replaced-one.md)
 - [Senders to an agent that a backup had in a parcel were not fenced](restore-leaves-hopper-unfenced.md)
@@ -119,6 +134,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [Servers with full disks never switched to a restored era](full-disks-miss-the-switch.md)
 - [The end of a server's removal stopped a restore](ending-removal-stops-restore.md)
 - [The manual said that a depot which went back goes on serving](went-back-depot-loses-its-hosts.md)
+- [The salvage of a lost roster was refused over an approval](salvage-of-lost-roster-is-refused.md)
 - [Three answers led a caller to act twice](advice-leads-to-a-second-try.md)
 - [Two lost founders held up listings and backups](two-lost-founders-hold-up-backups.md)
 - [Unproved locks were ended before a host that was added again had reported](readded-host-leaves-shared-connector-unlocked.md)

@@ -19,6 +19,7 @@ Messages and state as JSON. [The index](../README.md) lists the other folders.
 - [A comparator behind a view was lost](wrapped-comparator-is-lost.md)
 - [A constructor scaled an array again](constructor-scales-array-again.md)
 - [A deep message made its receiver's diagnosis unreadable](deep-message-breaks-diagnosis.md)
+- [A deploy missed a wait that began after its check](deploy-keeps-awaited-steps.md)
 - [A field's converter was skipped for stored constants with labels](enum-converter-is-passed-over.md)
 - [A generic command lost its cached value](generic-command-loses-cached-getter.md)
 - [A getter hid a stored field](getter-hides-stored-field.md)
