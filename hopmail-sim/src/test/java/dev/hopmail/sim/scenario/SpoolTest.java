@@ -478,6 +478,17 @@ final class SpoolTest {
         assertThat(delivered()).containsExactly("on", "gap 0", "gap 0");
     }
 
+    @KnownIssue
+    void aCopyWithoutATimeThatIsMinutesLateIsAGap() {
+        Spool.Connection standby = standby().connection(0);
+        connectAndSend("on");
+        rig.runSeconds(310);
+        send(standby, "on");
+        List<String> diary = delivered();
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsOnlyOnce("on"));
+    }
+
     @Test
     void aStateThatWaitedInASpoolDoesNotUndoAnotherHostsEvent() {
         Spool standby = standby();
