@@ -7,7 +7,7 @@ It read no test that was only added, except `EventsOnce`. It ran the station's s
 
 | Test | Verdict | What passes that did not |
 |---|---|---|
-| `EventsOnce`, with a standby and a coarse clock | **Weaker**, and it hid a bug. Mostly mended | It checked neither order nor loss. On `c1bd4d73`, seed 153 delivers an event 8 s after later ones. Ticks must now come in order, and one that lacks events needs a gap beside it. Order within a tick is still unchecked |
+| `EventsOnce`, with a standby and a coarse clock | **Weaker**, and it hid a bug. Mostly mended | It checked neither order nor loss. On `c1bd4d73`, seed 153 delivers an event 8 s after later ones. Ticks must now come in order, and one that lacks events needs a gap beside it. Order within a tick is still unchecked. The bug [is still open](#what-the-stricter-check-finds) |
 | `EventsOnce`, with a failing disk | **Weaker**, partly mended | An event that the disk refused may come late, as in seed 197 on that commit. Any later gap excused it. Now the gap must come before the next event that is in order |
 | `EffectsOnce` | Stricter for holds and unknown outcomes, **weaker** for the new refusal | "Holds could not be checked" is accepted of any command that is 2.5 s old, or once a clock was set. It does not ask whether the roster was silent. `hopmail verify` does |
 | `Deadlines` | Stricter for late commands, **weaker** for early ends, by design | Two servers' clocks may end a duration. The promise changed so |
@@ -32,11 +32,12 @@ It read no test that was only added, except `EventsOnce`. It ran the station's s
 | `LargeLoadTest` | **Weaker**, by design | A slower first load on a line, which is now probed |
 | `SourceEpochsTest`, `RandomRestoresTest`, `HoldInForceTest`, `AgentLoaderTest`, `TailRulesTest`, `HeldGrid` | As strict | Nothing. Their scenes follow new rules |
 | `HoldLoopholesTest`, `RightsTest`, `KitTest`, the console's tour | Stricter | Nothing. `KitTest` had demanded the bug |
-| `WireTest`, `Iec104Test`, `NeoScadaTest` | Stricter | Interrogations after a command, without which nothing is confirmed |
+| `WireTest`, `Iec104Test` | Stricter | Interrogations after a command, without which nothing is confirmed |
+| `NeoScadaTest` | As strict | Nothing. Its count follows the new mock, and all events must come on one connection |
 | The simulator's `Disaster` and `Administrator` | Slightly **weaker**, and on no author's list | A restore's last tries meet no damaged spill file and no restart for an upgrade. They claim a healed cluster, so that is right. An order to finalise may be refused as invalid |
 | `SimSpoolDisk.full` | **Weaker** in `SpoolTest`'s seeds | They no longer leave part of a failed append. The station's seeds do |
 | `SiteOperator`, `SplitSitesTest` | As strict | Nothing. A calm failover overrides the hosts only if some were lost |
-| Mutants that follow the code | As strict, in those that were run | Nothing |
+| Mutants that follow the code | As strict | Nothing. All of the 16 other changed or new ones that were run are caught |
 
 ## Scripts
 
@@ -48,5 +49,15 @@ It read no test that was only added, except `EventsOnce`. It ran the station's s
 | Five that exit with 3 if leaders lie elsewhere | **Weaker** | One that never sets its scene no longer fails a run. `run-all` fails only if over one in twenty cannot |
 | `upgrade-names-refused-formats` | Rightly obsolete in part | `upgrade` no longer scans a bundle, since 0.7.0's hosts refuse the same classes |
 | `bridge-that-goes-back-strands-messages`, `finalising-stops-undeclared-source`, `restore-drops-limits-only-when-told` | Rightly obsolete | They need level 7. `old-backup-keeps-approvals-and-sites` replaces the last |
-| `on-failure-is-deployed-before-finalising` | Rightly obsolete | Level 9 adds no API. Put it back when a level does |
+| `on-failure-is-deployed-before-finalising` | Rightly obsolete | Level 9 adds no API for agents. Put it back when a level does |
+| `command-past-turn-limit-still-acts` | As strict | Nothing. It had stored its count in a turn with no room, which a right system refuses |
 | Those that name another release or level | As strict | Nothing |
+
+## What the stricter check finds
+
+The changes were read up to `403f1cab`. There, 798 of the station's first 800 seeds pass, and so do the 40 that `StationSeedsTest` runs. Both failures have a standby, and neither has been traced.
+
+| Seed | What happens |
+|---|---|
+| 398 | An event comes after one of a later tick. The loosened check passed that |
+| 648 | Two events never come, and gaps stand in their place. With sound disks the check allows that only for events that have an equal |

@@ -51,4 +51,4 @@ Where only the wording was wrong, it corrected that. No promise was weakened to 
 | 29 | `Client.purge` | Outcomes and word of failed hops stay too |
 | 30 | The API's errors, and Python's | `provider-unreachable` is listed, and Python has three codes of its own |
 
-No. 13 concerns the README alone. `CONFIRMED` is the device's word that it carried the command out, and [the IEC 104 recipe](../docs/recipes/iec104.md#what-an-outcome-proves) says how much that proves.
+No. 13 concerned the README, which now says that `CONFIRMED` is the device's word that it carried the command out. [The IEC 104 recipe](../docs/recipes/iec104.md#what-an-outcome-proves) says how much that proves.

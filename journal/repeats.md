@@ -64,7 +64,8 @@ One gap stands for several events only within one call. It first stood for a sec
 | Case | Result |
 |---|---|
 | A station repeats over 512 events to a host that has lost its spool, or to a spare over an hour later | They act twice |
-| A standby, a clock that ticks slower than contacts bounce, and a lost connection | Equal events of that tick may be left out or out of order, near a gap. The simulator checks only that none acts twice |
+| A standby, a clock that ticks slower than contacts bounce, and a lost connection | Equal events of that tick may be left out or out of order, near a gap. Rarely one comes after a later tick's, which [the simulator shows](changed-tests-0.8.0.md#what-the-stricter-check-finds) |
+| A disk refuses an event, and the station repeats it | It may come after later events, followed by a gap |
 | A host restarts between a change and its timed copy | Both act |
 | A standby takes an event without a time over 5 minutes after the other host | It acts twice |
 | A host with events in its spool stays away, and its standby goes on | The gap comes only when it returns or is removed |
