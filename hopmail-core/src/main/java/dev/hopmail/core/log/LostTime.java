@@ -2,8 +2,10 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.log.ClockNotes.Offset;
 import dev.hopmail.core.log.LogFrame.Clock;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -31,6 +33,7 @@ final class LostTime {
 
     private final Replica replica;
     private final Map<String, Offset> offsets = new TreeMap<>();
+    private final Set<String> doubted = new HashSet<>();
     private long clock;
     private long ranAt;
     private long savedAt;
@@ -68,6 +71,7 @@ final class LostTime {
     void heard(String member, Clock shown) {
         long now = replica.env.nanos();
         checkStandstill(now);
+        doubted.remove(member);
         long ahead = shown.nanos() - now;
         Offset known = offsets.get(member);
         boolean sameClock = known != null && known.clock() == shown.clock();
@@ -77,6 +81,11 @@ final class LostTime {
             countAsRebooted("has lost " + TimeUnit.NANOSECONDS.toMillis(Math.max(byOwnNote, byTheirNote))
                     + " ms against " + member);
         } else if (known != null && drift(known, now) > MOST_LOST_NANOS && mayElectWithOneSoundDisk()) {
+            if (inTouchWithMajority(now)) {
+                // The old note stays, so the doubt lasts until there is a leader, also across a restart.
+                doubted.add(member);
+                return;
+            }
             countAsRebooted("has not heard " + member + " for too long to tell whether that has gone back");
         } else if (known != null && sameClock) {
             // The frame may have been delayed, so the note follows a slower clock only a little at a time. One that
@@ -89,6 +98,20 @@ final class LostTime {
         }
         offsets.put(member, new Offset(member, shown.clock(), ahead, now));
         save();
+    }
+
+    /** Whether that member may have gone back unseen, so that this one must not be elected on its word. */
+    boolean doubts(String member) {
+        return doubted.contains(member);
+    }
+
+    /** With two others at least. In a group of three, the one other that it needs also completes a cold quorum. */
+    private boolean inTouchWithMajority(long now) {
+        List<String> voters = replica.log.roll().voters();
+        long others = offsets.values().stream()
+                .filter(note -> voters.contains(note.member()) && drift(note, now) <= MOST_LOST_NANOS)
+                .count();
+        return others >= Math.max(2, voters.size() / 2);
     }
 
     /** Two majorities of an even number share two members. And a member that has a leader is no laggard. */
@@ -115,6 +138,7 @@ final class LostTime {
         replica.lineage.supersede();
         clock = replica.boot;
         offsets.clear();
+        doubted.clear();
         save();
     }
 
