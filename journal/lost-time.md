@@ -25,12 +25,16 @@ But a late frame only lowers a note, so a peer's note of a clock is never too hi
 | Let a note fall with each low reading, as before | By reading, the resumed server's own greeting took up to 1 s off the note that was to convict it. A reading that is over 1 s low now moves nothing |
 | A note over 1,000 s old makes both members count as rebooted | Not built. Each return after a long outage would unsettle the leader |
 | The same, only for a member that has no leader, in a group of odd size | Kept. Two majorities of four share two members, so two sites that wait long for an operator are spared |
+| The same, for every such member of five | Wrong. [One returning server took the votes of a sound majority](bugs/log/returning-server-unverifies-its-majority.md) |
+| Spare a member that has fresh notes of two others | Not enough alone. Two laggards that were cut off only from the resumed server are spared, and so is that server |
+| Spare it, but let it win no election on the word of the member whose note is old | Kept. Any majority with a resumed server and laggards has a candidate on one side of an old note |
 | Lower the minute of standing still | Not done. A clock that was set forward has the same readings as a stopped process. Each pause of that length, with one member down, would stall the group until that member returned |
 
 **Cost.** With one of three members down, the group waits for it if another's monotonic clock stops for a second, or if the two that run have not spoken for 17 minutes. With all up it costs a commit.
 
 **Left.** A rollback of up to a second, plus drift of up to another second, plus the delay of one greeting. A server that went back by 100 ms and one that was paused for 100 ms have the same memory and clock, so some bound must remain.
 A clock that is set forward by under a minute, and a pair with no note of each other's present clock, are open and not shown to be impossible.
+In a group of five, an old note protects only the elections of the member that holds it, if that member is spared. So a candidate with no note of the resumed server is such a case too.
 
 ## Suspensions in the simulator
 

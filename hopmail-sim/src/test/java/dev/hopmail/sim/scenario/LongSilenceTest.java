@@ -8,6 +8,8 @@ import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two members of five have been away for so long that their notes of the others' clocks prove nothing. */
 class LongSilenceTest {
@@ -16,13 +18,11 @@ class LongSilenceTest {
     private final List<SimServer> servers = rig.cluster.servers();
 
     @BeforeEach
-    void twoStayAway() {
+    void saveFirstMail() {
         rig.create("a", "host-1");
         rig.send("a", "first");
         rig.awaitDiary("a", 1);
         rig.runSeconds(6);
-        kill(3, 4);
-        rig.runSeconds(1030);
     }
 
     private void kill(int... numbers) {
@@ -46,6 +46,8 @@ class LongSilenceTest {
 
     @Test
     void oneThatReturnsDuringAnElectionLeavesTheOthersTheirVotes() {
+        kill(3, 4);
+        rig.runSeconds(1030);
         kill(2);
         rig.runSeconds(5);
         start(3);
@@ -55,19 +57,29 @@ class LongSilenceTest {
         expectService("first", "last");
     }
 
-    @Test
-    void theyAndAResumedServerWaitForTheMembersThatHaveTheMail() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyAndAResumedServerWaitForTheMembersThatHaveTheMail(boolean onlyCutOffFromIt) {
         SimServer resumed = servers.get(2);
+        if (!onlyCutOffFromIt) {
+            kill(3, 4);
+        }
+        Runnable mend = rig.network.partition(
+                List.of(resumed.machine()),
+                List.of(servers.get(3).machine(), servers.get(4).machine()),
+                false);
+        rig.runSeconds(1030);
+        kill(3, 4);
+        mend.run();
         kill(2);
         Folder snapshot = resumed.folder().copyWithMemory();
-        long clock = resumed.machine().nanos();
         start(2);
         rig.send("a", "acknowledged");
         rig.awaitDiary("a", 2);
         rig.cluster.hosts().forEach(host -> host.machine().kill());
         kill(0, 1, 2);
+        // Its clock is set forward, so only the age of the notes can tell.
         resumed.swapData(snapshot);
-        resumed.machine().resumeClockAt(clock);
 
         start(2, 3, 4);
         rig.runSeconds(20);
