@@ -6,8 +6,8 @@
 
 **Cause.** The client doubted a denial only for mail, orders and an admin's requests. A repeat of a source's record was denied after its first copy had been saved. Servers also sent records twice to a leader that they had only guessed, so one copy got two denials, and the client lost count.
 
-**Fix.** A denial of any request that writes is final only if no copy is in doubt. No server copies such a request. A Java source that has tried a record without an answer reports a later denial as `UNKNOWN`. The first fix changed only the client, and the script still failed in about half its runs. A trace showed four denials for three copies.
+**Fix.** A denial of any request that writes is final only if no copy is in doubt. No server copies such a request, except a lane's opening. That copy is marked, so its refusal comes as `CopyRefused`, which the client doubts. A Java source that has tried a record without an answer reports a later denial as `UNKNOWN`. The first fix changed only the client, and the script still failed in about half its runs. A trace showed four denials for three copies. The second fix stopped the copies of openings too, which slowed recovery from a leader's death: `QuickElectionTest` took 292 ms against a limit of 200, and a call in `MailScenariosTest` timed out.
 
 **Test.** `faults/access/saved-record-is-called-not-saved`, and `EnvelopeTest`.
 
-**Cost.** Such a call waits up to 2 s more, and ends as unknown. A record or a lane's opening that an election loses waits for its client's repeat.
+**Cost.** Such a call waits up to 2 s more, and ends as unknown. A record or a lane's closing that an election loses waits for its client's repeat. From reading, not seen: if a right is granted between an opening's denial and its copy, the lane opens though its caller was denied. That saves no mail, but may fence the lane's holder.

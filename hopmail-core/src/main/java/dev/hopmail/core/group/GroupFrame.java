@@ -129,6 +129,11 @@ public sealed interface GroupFrame extends Frame {
         }
 
         @Override
+        public Frame asCopy() {
+            return new Marked(cut, frame.asCopy());
+        }
+
+        @Override
         public long orderKey() {
             return frame.orderKey();
         }

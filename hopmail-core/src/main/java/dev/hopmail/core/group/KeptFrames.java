@@ -37,7 +37,7 @@ final class KeptFrames {
     void passOn(Consumer<Frame> leader) {
         if (frames != null) {
             for (In in = new In(frames.array(), 0, frames.size()); in.hasMore(); ) {
-                leader.accept(FRAMES.read(in));
+                leader.accept(FRAMES.read(in).asCopy());
             }
             forget();
         }

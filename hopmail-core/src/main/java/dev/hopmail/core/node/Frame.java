@@ -53,6 +53,11 @@ public interface Frame {
         return true;
     }
 
+    /** What a server sends the second time. */
+    default Frame asCopy() {
+        return this;
+    }
+
     /** Whether no window paces it and a host or client asks again, so that it is dropped on its way to a group that takes nothing. */
     default boolean expendable() {
         return false;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.route;
 
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Tag;
 
 /**
@@ -8,7 +9,7 @@ import dev.hopmail.core.codec.Tag;
  * @param seek the incarnation that the last sender believes is at the receiving depot
  * @param legs trips between depots and homes so far
  * @param forwards pointers followed since the start or the home
- * @param missed whether it has failed to find the agent by pointers before
+ * @param missed whether it has failed to find the agent by pointers before, or is a copy of a lane's opening
  */
 @Tag(Envelope.TAG)
 public record Envelope(String to, long seek, Via via, int legs, int forwards, boolean missed, Body body)
@@ -66,7 +67,17 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
 
     @Override
     public boolean mayBeCopied() {
-        return !(body instanceof Body.Query query) || query.op().changesNothing();
+        return !(body instanceof Body.Query query) || query.op().changesNothing() || opensLane();
+    }
+
+    /** The first may have opened the lane. One that has missed is refused as a copy, which its client doubts. */
+    @Override
+    public Envelope asCopy() {
+        return opensLane() ? new Envelope(to, seek, via, legs, forwards, true, body) : this;
+    }
+
+    private boolean opensLane() {
+        return body instanceof Body.Query query && query.op() instanceof AgentRequest.Open;
     }
 
     @Override
