@@ -25,9 +25,18 @@ public sealed interface PollFrame extends Frame {
      * @param unlisted its holds that the roster's book may lack
      * @param unknown the outcomes that it knows at devices of those names
      * @param spools by host, the {@link dev.hopmail.core.cluster.DeviceMask} of the devices whose events wait in its spool
+     * @param underWay the attempts at local devices of those names
      */
     @Tag(167)
     @Since(9)
-    record Word(long number, List<Hold> unlisted, List<UnknownOutcome> unknown, Map<String, Long> spools)
+    record Word(
+            long number,
+            List<Hold> unlisted,
+            List<UnknownOutcome> unknown,
+            Map<String, Long> spools,
+            List<Attempt> underWay)
             implements PollFrame {}
+
+    /** A command that has been released to that host, and has no outcome yet. Its device's name is folded. */
+    record Attempt(String agent, String host, String device) {}
 }

@@ -84,7 +84,7 @@ final class DepotPoll {
     /** Until an upgrade is finalised, a depot can only hand in its holds. */
     void heard(int depot, HoldFrame.Ask ask) {
         if (!isNumbered()) {
-            words.put(depot, new PollFrame.Word(question.number(), ask.unlisted(), List.of(), Map.of()));
+            words.put(depot, new PollFrame.Word(question.number(), ask.unlisted(), List.of(), Map.of(), List.of()));
         }
     }
 
@@ -117,6 +117,10 @@ final class DepotPoll {
 
     Stream<UnknownOutcome> outcomes() {
         return words.values().stream().flatMap(word -> word.unknown().stream());
+    }
+
+    Stream<PollFrame.Attempt> attempts() {
+        return words.values().stream().flatMap(word -> word.underWay().stream());
     }
 
     /** The {@link DeviceMask} of the devices whose events wait at that host. A host that is down has none. */

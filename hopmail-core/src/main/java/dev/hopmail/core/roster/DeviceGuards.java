@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Refuses an order that would take a device from under a hold, an unknown outcome or the events that wait in a spool. */
+/** Refuses an order that would take a device from under a hold, an attempt, an unknown outcome or the events in a spool. */
 final class DeviceGuards {
     private final RosterState state;
     private final Topology topology;
@@ -48,7 +48,9 @@ final class DeviceGuards {
         String assigned = state.register.hostOf(device);
         if (DeviceMask.mayHave(poll.spoolOf(assigned), device)) {
             throw conflict("events of " + device + " still wait in the spool of " + assigned + waitOrStop(assigned));
-        } else if (isHeldByName(device)) {
+        }
+        requireNoAttempt(device, assigned);
+        if (isHeldByName(device)) {
             return;
         }
         for (String from : hostsOf(state, device)) {
@@ -70,6 +72,21 @@ final class DeviceGuards {
             throw conflict("depot " + depot + " does not answer, so a hold or an unknown outcome could fail to follow "
                     + device + "; see: hopmail status" + holdFirst(device));
         });
+    }
+
+    /** A hold is no excuse, since it may be released before the attempt has an outcome. */
+    private void requireNoAttempt(String device, String assigned) {
+        String folded = HoldScope.fold(device);
+        poll.attempts()
+                .filter(attempt ->
+                        attempt.host().equals(assigned) && attempt.device().equals(folded))
+                .findFirst()
+                .ifPresent(attempt -> {
+                    throw conflict("a command of " + attempt.agent() + " for " + device + " is under way at " + assigned
+                            + ", and may act. Wait for its outcome. If that host is down, move the agent, which makes the"
+                            + " outcome unknown. If the device is never idle, hold it first: hopmail hold add --device "
+                            + device);
+                });
     }
 
     /** Those that may have something that should follow the device. */

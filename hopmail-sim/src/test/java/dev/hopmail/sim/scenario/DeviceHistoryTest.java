@@ -5,6 +5,7 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -62,6 +63,21 @@ class DeviceHistoryTest extends HeldGrid {
         give(new RosterRequest.UnassignDevices(List.of("tie")));
 
         assertBlockedAt("host-2", () -> assign("host-2", "tie"));
+    }
+
+    @Test
+    void anAttemptUnderWayKeepsItsDeviceAndNoOther() {
+        assign("host-1", "tie");
+        assign("host-1", "tap");
+        var answer = new CompletableFuture<Connector.Result>();
+        grid.nextAttempt = _ -> answer;
+        order(turn -> turn.effect(Effect.at("host-1", UNIT, "TIE", "open")));
+
+        assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("is under way at host-1");
+        assign(farHost(), "tap");
+        answer.complete(new Connector.Result(true, ""));
+        grid.runSeconds(1);
+        assign(farHost(), "tie");
     }
 
     @Test

@@ -6,7 +6,7 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.api.Connector;
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.Hold;
@@ -384,11 +384,13 @@ class HoldLoopholesTest extends HeldGrid {
     @Test
     void soItDoesIfItBecomesUnknownOnlyAfterwardsAndForItsOwnAgentToo() {
         change(new RosterRequest.AssignDevices("host-1", List.of("tie"), false));
-        CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
-        grid.nextAttempt = _ -> answer;
+        grid.failure = AttemptException.notSent("no connection");
         order(turn -> turn.effect(Effect.at("host-1", UNIT, "tie", "open")));
         change(new RosterRequest.AssignDevices("host-2", List.of("tie"), true));
-        answer.completeExceptionally(new TimeoutException());
+        assertThat(grid.statuses()).isEmpty();
+        grid.failure = null;
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(new TimeoutException());
+        grid.runSeconds(10);
 
         order(turn -> {
             turn.hop("host-2");

@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,11 +12,14 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -86,6 +90,28 @@ class OneVerdictTest extends HeldGrid {
         grid.runSeconds(3);
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
+    }
+
+    /** Moves the host while the crew has an attempt under way and others wait. The crew's large state is held up for so long. */
+    private void moveHostAheadOfCrew(int seconds) {
+        order(turn -> turn.map(StateMap.of("notes", String.class, String.class)).put("all", "x".repeat(300_000)));
+        waitInConnector();
+        IntStream.range(0, 20).forEach(i -> createAndTell("other-" + i, turn -> turn.effect(operate("tie", "close"))));
+        int heir = depotOf(farHost());
+        Runnable mend = drop(frame -> frame instanceof ParcelFrame.Piece piece && piece.cost() > 50_000);
+
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), heir)));
+        grid.runSeconds(seconds);
+        mend.run();
+        grid.runSeconds(15);
+        assertThat(grid.inspect().location().depot()).isEqualTo(heir);
+    }
+
+    @KnownIssue
+    void itWaitsHoweverLateTheOtherAgentLands() {
+        moveHostAheadOfCrew(15);
+
+        rightBehaviour(() -> assertThat(grid.attempts).hasSize(1));
     }
 
     @Test

@@ -1,10 +1,18 @@
 package dev.hopmail.core.depot.leader.hold;
 
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.PollFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Tells the roster what a device or a host would leave behind in this district. */
 public final class PollAnswers {
@@ -30,6 +38,27 @@ public final class PollAnswers {
                         .flatMap(state.unknownOutcomes::on)
                         .distinct()
                         .toList(),
-                uplinks.spools()))));
+                uplinks.spools(),
+                attemptsAt(question.devices())))));
+    }
+
+    private List<PollFrame.Attempt> attemptsAt(List<String> devices) {
+        if (devices.isEmpty()) {
+            return List.of();
+        }
+        Set<String> folded = devices.stream().map(HoldScope::fold).collect(Collectors.toSet());
+        List<PollFrame.Attempt> attempts = new ArrayList<>();
+        for (Resident agent : state.totals.directory.unusual()) {
+            for (Effects.Pending effect : agent.effects.heads()) {
+                if (effect.released() && !effect.unknown() && !effect.act().read()) {
+                    String host = Binding.hostOf(agent, effect);
+                    String device = HoldScope.fold(effect.act().device());
+                    if (!host.isEmpty() && folded.contains(device)) {
+                        attempts.add(new PollFrame.Attempt(agent.name, host, device));
+                    }
+                }
+            }
+        }
+        return attempts;
     }
 }
