@@ -6,6 +6,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,13 @@ class LongSilenceTest {
         }
     }
 
+    private Runnable cutOffFrom(Integer... numbers) {
+        return rig.network.partition(
+                Stream.of(numbers).map(number -> servers.get(number).machine()).toList(),
+                List.of(servers.get(3).machine(), servers.get(4).machine()),
+                false);
+    }
+
     private void expectService(String... diary) {
         rig.runSeconds(10);
         assertThat(rig.cluster.leader(depot)).isPresent();
@@ -61,16 +69,12 @@ class LongSilenceTest {
     @ValueSource(booleans = {false, true})
     void theyAndAResumedServerWaitForTheMembersThatHaveTheMail(boolean onlyCutOffFromIt) {
         SimServer resumed = servers.get(2);
-        if (!onlyCutOffFromIt) {
-            kill(3, 4);
-        }
-        Runnable mend = rig.network.partition(
-                List.of(resumed.machine()),
-                List.of(servers.get(3).machine(), servers.get(4).machine()),
-                false);
+        // The two keep running, since a restart beside two silent members would leave them unverified anyway.
+        Runnable mendFirst = onlyCutOffFromIt ? cutOffFrom(2) : cutOffFrom(0, 1, 2);
         rig.runSeconds(1030);
-        kill(3, 4);
-        mend.run();
+        Runnable mendSecond = cutOffFrom(0, 1);
+        // Until their links have closed, which would otherwise deliver the mail late.
+        rig.runSeconds(60);
         kill(2);
         Folder snapshot = resumed.folder().copyWithMemory();
         start(2);
@@ -81,7 +85,9 @@ class LongSilenceTest {
         // Its clock is set forward, so only the age of the notes can tell.
         resumed.swapData(snapshot);
 
-        start(2, 3, 4);
+        mendFirst.run();
+        mendSecond.run();
+        start(2);
         rig.runSeconds(20);
         assertThat(rig.cluster.leader(depot)).isEmpty();
 
