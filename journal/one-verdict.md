@@ -49,7 +49,7 @@ A refusal is a third. It is true, it frees the device's line, and a new command 
 
 ## What is left
 
-- A moving host's new depot learns of an attempt only when its agent lands, so one that lands earlier can pass it. The old depot would have to name those attempts when it cedes the host.
+- A moving host's new depot waits 10 s for its agents. One that lands later may find that another's attempt has passed its own.
 - Turns are by host. A command for a device's former host that starts or is retried after the device has moved takes no turns with those at its new host.
 - Behind a shared connector, agents of different districts do not take turns. That needs one group to hold a lock for the fleet.
 - An agent that is rescued to another depot keeps its device for 10 s, in which its outcome normally comes back. A new leader forgets that.

@@ -107,6 +107,17 @@ class OneVerdictTest extends HeldGrid {
         assertThat(grid.inspect().location().depot()).isEqualTo(heir);
     }
 
+    @Test
+    void itWaitsThoughItReachesItsHostsNewDepotFirst() {
+        moveHostAheadOfCrew(3);
+        assertThat(grid.attempts).hasSize(1);
+
+        answer.complete(new Connector.Result(true, ""));
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).hasSize(21).containsOnly(CONFIRMED);
+    }
+
     @KnownIssue
     void itWaitsHoweverLateTheOtherAgentLands() {
         moveHostAheadOfCrew(15);

@@ -72,6 +72,7 @@ public final class EffectDispatcher implements Reviewer {
     private final BookCheck bookCheck;
     private final LockCheck lockCheck;
     private final DeviceLines lines;
+    private final ArrivingHosts arriving;
     private final Endings endings;
     private final Uplinks uplinks;
     private long ticks;
@@ -93,6 +94,7 @@ public final class EffectDispatcher implements Reviewer {
         this.wayBack = wayBack;
         this.wake = wake;
         this.lockCheck = new LockCheck(context);
+        this.arriving = new ArrivingHosts(context);
         this.endings = new Endings(context);
         this.lines = new DeviceLines(context.env(), state, agent -> wakeIn(agent, Progress.of(agent), 0));
     }
@@ -483,6 +485,9 @@ public final class EffectDispatcher implements Reviewer {
             return false;
         } else if (!lines.admits(agent, effect)) {
             wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
+            return true;
+        } else if (!effect.act().read() && arriving.awaitsAgents(agent.host)) {
+            wakeIn(agent, progress, POLL_NANOS);
             return true;
         }
         Verdict checked = bookCheck.verdict(agent, effect);
