@@ -23,6 +23,7 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [A record that was handled was called not saved](saved-record-is-called-not-saved.md)
 - [A refused retry of many agents retried some](refused-retry-retries-agents.md)
 - [A region's hold stopped shared devices everywhere](regions-hold-stops-shared-devices.md)
+- [A region's sender was denied an agent's last reply](last-reply-is-denied-to-a-region.md)
 - [A renewed host was declared down when its old certificate ended](renewed-host-declared-down.md)
 - [A renewed intermediate made the cluster a stranger to its own backups](renewed-intermediate-is-another-cluster.md)
 - [A revocation that barred nobody succeeded](revocation-of-nobody-succeeds.md)

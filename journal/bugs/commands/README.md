@@ -55,6 +55,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [A host took a wrong time from two answers that disagreed](split-answers-set-a-far-timer.md)
 - [A host was called safe before its depot knew of the drain](drain-safe-before-depot-knows.md)
 - [A host whose clock was ahead expired every command](fast-host-expires-every-command.md)
+- [A host's move let a waiting command pass an attempt](moving-host-lets-waiting-command-pass.md)
 - [A host's old devices replaced its new ones](late-describe-names-wrong-host.md)
 - [A hung disk hid commands from a restore](hung-disk-hides-commands.md)
 - [A lagging report confirmed a jammed switch (and K20)](lagging-report-confirms-jammed-switch.md)
@@ -69,6 +70,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [A machine that was booted from an image answered for a frozen host](booted-image-answers-for-frozen-host.md)
 - [A move cancelled a waiting hop, whose command then opened another breaker](move-cancels-hop-wrong-breaker.md)
 - [A move that failed dropped the agent's own hop](k4-failed-move-drops-hop.md)
+- [A moved device left an unanswered attempt behind](moved-device-passes-attempt-under-way.md)
 - [A name's second address was never tried](second-address-is-not-tried.md)
 - [A new command passed for the repeat of a lost one](new-command-passes-for-a-repeat.md)
 - [A new depot refused a command for a hold that had ended long ago (K25)](new-depot-refuses-for-an-old-hold.md)

@@ -24,6 +24,7 @@ The replicated log, disks, elections and membership. [The index](../README.md) l
 - [A new member that kept pace a few seconds behind never became a voter](newcomer-never-comes-close.md)
 - [A process that was killed again before it had resumed stalled its group](kill-before-resuming-stalls-group.md)
 - [A replacement dropped a sound server for one that was far behind](replacement-ends-before-it-is-safe.md)
+- [A returning server took the votes of a sound majority](returning-server-unverifies-its-majority.md)
 - [A second replacement did nothing](second-replace-does-nothing.md)
 - [A server could not be replaced by a spare that had just got a member](heir-is-a-member-already.md)
 - [A server that went back by seconds lost acknowledged mail](server-goes-back-by-seconds.md)

@@ -13,3 +13,6 @@ The group could have gone into the name, but a renamed group would then deliver 
 **Test.** `UsesTest`.
 
 **Cost.** A few calls of the roster at each start. Two uses that could meet, and never do, need `--take-over` once.
+
+**Holes in the first fix.** A second model tester found three, with `take-over-lets-two-uses-meet`, `replaced-use-comes-back-unchecked` and `topic-made-anew-has-no-known-use`.
+A `--take-over` now excuses only the uses that it names, a replaced use's note is ended, and a Kafka bridge notes each new id of its topic.

@@ -5,6 +5,7 @@ import dev.hopmail.client.Problem;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,7 @@ public final class KafkaBridge {
     private final Function<Map<String, Object>, Consumer<byte[], byte[]>> consumers;
     private final Map<String, String> notedIds = new HashMap<>();
     private final KafkaLetters letters;
+    private final List<Uuid> claimed = new ArrayList<>();
     private boolean ready;
 
     public KafkaBridge(Bridge bridge, Settings settings) {
@@ -161,18 +163,23 @@ public final class KafkaBridge {
                 KafkaSession session = new KafkaSession(
                         bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes, letters);
                 session.requireOwnOffsets(topics);
-                for (String topic : settings.topics()) {
-                    if (!ready && topics.ids().containsKey(topic)) {
-                        bridge.uses(bridge.owner(List.of()))
-                                .claim("kafka " + topics.ids().get(topic), List.of(Uses.ALL_TOPICS));
-                    }
-                }
+                claimUses(topics);
                 noteIds(topics);
                 if (!ready) {
                     ready = true;
                     onReady.run();
                 }
                 session.serve();
+            }
+        }
+    }
+
+    /** A topic that is made anew has another id, and so other sources. */
+    private void claimUses(KafkaTopics topics) throws IOException, InterruptedException {
+        for (Uuid id : topics.ids().values()) {
+            if (!claimed.contains(id)) {
+                bridge.uses(bridge.owner(List.of())).claim("kafka " + id, settings.group(), List.of(Uses.ALL_TOPICS));
+                claimed.add(id);
             }
         }
     }

@@ -85,7 +85,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
                     .isEmpty()) {
                 continue;
             } else if (bridge.notebook.get(settings.noteKey(partition.topic())).isEmpty()
-                    && !UNMARKED_GROUP.equals(owner.predecessor())) {
+                    && !owner.takesOver(UNMARKED_GROUP)) {
                 throw new IOException(
                         "the group " + settings.group() + " is in use by a bridge of an earlier release, and "
                                 + bridge.stateFolder() + " is not that one's folder. Give this one its own --group."

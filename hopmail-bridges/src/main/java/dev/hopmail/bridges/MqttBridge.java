@@ -153,7 +153,7 @@ public final class MqttBridge {
     private void claimUse() throws IOException, InterruptedException {
         if (settings.position() != null) {
             List<String> filters = settings.source().contains("{topic}") ? settings.topics() : List.of(Uses.ALL_TOPICS);
-            bridge.uses(owner).claim("mqtt " + settings.source(), filters);
+            bridge.uses(owner).claim("mqtt " + settings.source(), broker.clientId(), filters);
         }
     }
 

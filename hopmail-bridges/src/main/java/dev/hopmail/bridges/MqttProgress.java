@@ -135,7 +135,7 @@ final class MqttProgress {
     }
 
     private void requireTakeOver() throws IOException {
-        if (!ANY_SESSION.equals(owner.predecessor())) {
+        if (!owner.takesOver(ANY_SESSION)) {
             throw new IOException(broker + " has a session for the client id " + broker.clientId()
                     + " that this cluster's bridges did not begin at that address, and two bridges that share one would each"
                     + " miss the other's messages. Give this one its own --client-id. If no other bridge uses that session,"

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster a digest of the cluster's identity
  * @param feeds a digest of the options that choose each record's agent, kind and position
  * @param prefix what its sources' names begin with
- * @param predecessor the id of an owner whose progress an operator has given to this one, or null
+ * @param predecessor the ids, with commas between them, of owners that an operator has let this one go on from or beside. Or null
  */
 record Owner(
         String cluster,
@@ -39,6 +39,10 @@ record Owner(
         return cluster + "." + feeds + "." + URLEncoder.encode(prefix, StandardCharsets.UTF_8);
     }
 
+    boolean takesOver(String id) {
+        return predecessor != null && List.of(predecessor.split(",", -1)).contains(id);
+    }
+
     /** Whether the owner with that id has the same templates. */
     boolean hasFeedsOf(String id) {
         Matcher other = ID.matcher(id);
@@ -53,7 +57,7 @@ record Owner(
      * @param option the one that gives a bridge progress of its own
      */
     void require(String found, String progress, String option) throws IOException {
-        if (found.isEmpty() || found.equals(id()) || found.equals(predecessor)) {
+        if (found.isEmpty() || found.equals(id()) || takesOver(found)) {
             return;
         }
         Matcher other = ID.matcher(found);

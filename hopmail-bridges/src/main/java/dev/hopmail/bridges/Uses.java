@@ -3,6 +3,7 @@ package dev.hopmail.bridges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -17,18 +18,20 @@ final class Uses {
     private static final int MOST_FILTER_CHARS = 200;
 
     /**
+     * @param progress a digest of the group or client id that noted it
      * @param head what each of its agents' names begins with. It ends in a brace if that is the whole name
      * @param tail likewise what each ends with
-     * @param filters match all its topics, and perhaps more
+     * @param filters match all its topics, and perhaps more. A use that has been replaced has none
      */
-    private record Use(String owner, String head, String tail, List<String> filters) {
+    private record Use(String owner, String progress, String head, String tail, List<String> filters) {
         static Use of(String note) {
             List<String> lines = List.of(note.split("\n", -1));
-            return new Use(lines.get(0), lines.get(1), lines.get(2), lines.subList(3, lines.size()));
+            return new Use(lines.get(0), lines.get(1), lines.get(2), lines.get(3), lines.subList(4, lines.size()));
         }
 
         String note() {
-            return String.join("\n", owner, head, tail, String.join("\n", filters));
+            return Stream.concat(Stream.of(owner, progress, head, tail), filters.stream())
+                    .collect(Collectors.joining("\n"));
         }
 
         boolean mayMeet(Use other) {
@@ -39,9 +42,14 @@ final class Uses {
                                     .anyMatch(its -> own.equals(its) || MqttBridge.overlap(own, its)));
         }
 
+        Use ended() {
+            return new Use(owner, progress, head, tail, List.of());
+        }
+
         Use covering(Use other) {
             return new Use(
                     owner,
+                    filters.isEmpty() ? other.progress : progress,
                     head,
                     tail,
                     kept(Stream.concat(filters.stream(), other.filters.stream()).toList()));
@@ -94,15 +102,17 @@ final class Uses {
      * Notes this use, or refuses it if another could send one of its agents records under the same names.
      *
      * @param naming differs between uses whose sources' names cannot be the same
+     * @param progress its group or client id
      */
-    void claim(String naming, List<String> filters) throws IOException, InterruptedException {
+    void claim(String naming, String progress, List<String> filters) throws IOException, InterruptedException {
         String keys = "uses/" + Owner.digest(List.of(naming)) + "/";
-        Use mine = new Use(owner.id(), head, tail, kept(filters));
+        Use mine = new Use(owner.id(), Owner.digest(List.of(progress)), head, tail, kept(filters));
         while (true) {
             List<Use> uses = new ArrayList<>();
             for (String note = roster.get(keys + 0); !note.isEmpty(); note = roster.get(keys + uses.size())) {
                 uses.add(Use.of(note));
             }
+            endReplaced(keys, mine, uses);
             int place = (int) uses.stream()
                     .takeWhile(use -> !owner.hasFeedsOf(use.owner()))
                     .count();
@@ -124,14 +134,32 @@ final class Uses {
         }
     }
 
+    /** The use that had this one's group or client id no longer runs, so it is checked afresh if it comes back. */
+    private void endReplaced(String keys, Use mine, List<Use> uses) throws InterruptedException {
+        for (int place = 0; place < uses.size(); place++) {
+            Use use = uses.get(place);
+            if (use.progress().equals(mine.progress())
+                    && owner.takesOver(use.owner())
+                    && !owner.hasFeedsOf(use.owner())) {
+                uses.set(
+                        place,
+                        Use.of(RosterNotes.await(roster.swap(
+                                keys + place, use.note(), use.ended().note()))));
+            }
+        }
+    }
+
     private void refuseIfAnyMeets(Use mine, List<Use> others) throws IOException {
         List<String> met = others.stream().filter(mine::mayMeet).map(Use::owner).toList();
-        if (!met.isEmpty() && met.stream().noneMatch(id -> id.equals(owner.predecessor()))) {
+        if (!met.stream().allMatch(owner::takesOver)) {
             throw new IOException("a bridge with other templates has read the same topic under the name "
                     + owner.prefix() + ", and an agent that gets records from both would take some for repeats."
                     + " Give this one a name of its own, as in --source-prefix " + owner.prefix() + "/second."
                     + " If it replaces the other, or no agent gets records from both, give --take-over "
-                    + met.getLast());
+                    + Stream.concat(
+                                    Stream.ofNullable(owner.predecessor()),
+                                    met.stream().filter(id -> !owner.takesOver(id)))
+                            .collect(Collectors.joining(",")));
         }
     }
 }

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UsesTest {
     private final Map<String, String> notes = new HashMap<>();
 
+    private @Nullable String clientId;
+
     private CompletableFuture<String> swap(String key, String expected, String next) {
         if (notes.getOrDefault(key, "").equals(expected)) {
             notes.put(key, next);
@@ -28,7 +30,7 @@ class UsesTest {
                 new Owner("cluster", Owner.digest(List.of(agent, filter.startsWith("b") ? "b" : "")), prefix, takeOver);
         try {
             new Uses(new RosterNotes(this::swap, prefix, new Warnings()), owner, agent)
-                    .claim("{topic}", List.of(filter.split(" ")));
+                    .claim("{topic}", clientId == null ? agent : clientId, List.of(filter.split(" ")));
             return "";
         } catch (IOException refusal) {
             return String.valueOf(refusal.getMessage());
@@ -66,6 +68,20 @@ class UsesTest {
         assertThat(start("scada", "f-{note}", "a/+", null)).isEmpty();
         assertThat(start("scada", "f-{note}", "a/+/c", null)).isEmpty();
         assertThat(start("scada", "f-{key}", "a/+", null)).isEmpty();
+    }
+
+    @Test
+    void aUseThatReplacesAnotherIsExcusedOnlyFromThatOneWhichThenEnds() throws Exception {
+        start("scada", "f-{key}", "a/+", null);
+        clientId = "crews";
+        start("scada", "crew-{key}", "a/+", null);
+        String replaced = new Owner("cluster", Owner.digest(List.of("crew-{key}", "")), "scada", null).id();
+        String refusal = start("scada", "{note}", "a/+", replaced);
+        assertThat(refusal).contains("--take-over " + replaced + ",");
+        assertThat(start("scada", "{note}", "a/+", refusal.substring(refusal.lastIndexOf(' ') + 1)))
+                .isEmpty();
+        clientId = "again";
+        assertThat(start("scada", "crew-{key}", "a/+", null)).contains("--source-prefix");
     }
 
     @Test

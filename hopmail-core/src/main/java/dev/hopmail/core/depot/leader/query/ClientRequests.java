@@ -299,7 +299,14 @@ public final class ClientRequests implements Reviewer {
         Identity caller = query.ticket().identity(query.op(), context.topology());
         return context.topology().revokes(caller)
                 ? ServerAnswer.Refused.revoked(caller)
-                : query.ticket().denial(query.op(), agent.name, agent.host, context.topology());
+                : query.ticket().denial(query.op(), agent.name, lastHost(agent), context.topology());
+    }
+
+    /** An agent that has ended has no host, and its last reply belongs to the region in which it was given. */
+    private static String lastHost(Resident agent) {
+        return agent.host.isEmpty() && !agent.trail().isEmpty()
+                ? agent.trail().getLast().host()
+                : agent.host;
     }
 
     /** Says whether the wait is over. A grant may have gone meanwhile, or the agent have left its region. */
