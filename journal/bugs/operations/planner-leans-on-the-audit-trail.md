@@ -6,8 +6,8 @@
 
 **Cause.** The planner shared the 2,000 entries, and read its own state from them.
 
-**Fix.** It has 2,000 entries of its own, and a record for each barred server. An age is the distance between two times, whichever is later.
+**Fix.** An operator's entry that it pushes out of the feed stays in the trail. It has a record for each barred server. An age is the distance between two times, whichever is later.
 
 **Test.** `MemberMovesTest.thePlannersEntriesPushNoOperatorsOutOfTheAuditTrail` and `aClockThatWasAYearAheadBarsNoServerForThatYear`.
 
-**Cost.** From level 9 the audit feed leaves the planner's moves out. `hopmail audit` still shows them.
+**Cost.** Up to 2,000 more entries at the roster. A first fix left the planner's moves out of the audit feed, and the record check failed on that (D10). The feed now has them again.

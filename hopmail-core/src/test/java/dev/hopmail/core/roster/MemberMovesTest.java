@@ -180,6 +180,10 @@ class MemberMovesTest {
         assertThat(((ServerAnswer.Audit) leader.ask(new ServerRequest.GetAudit())).entries())
                 .extracting(AuditEntry::action)
                 .contains("add server", "move weak member");
+        assertThat(((ServerAnswer.AuditRun) leader.ask(new ServerRequest.ReadAudit(0, 2_000))).entries())
+                .as("the feed")
+                .extracting(AuditEntry::action)
+                .contains("move weak member");
     }
 
     @Test

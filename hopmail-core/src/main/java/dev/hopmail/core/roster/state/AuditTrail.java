@@ -13,42 +13,65 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The roster's latest actions. The planner's and each host's own are kept apart, so that they cannot push out anyone else's. */
+/** The roster's latest actions. Neither the planner's nor a host's own can push out an operator's. */
 public final class AuditTrail {
     private static final int ENTRIES = 2_000;
     /** Its last shutdown and its last start. */
     private static final int ENTRIES_OF_A_HOST = 2;
 
-    private final ArrayDeque<AuditEntry> operators = new ArrayDeque<>();
+    private record Fed(AuditEntry entry, boolean planned) {}
+
+    /** The latest of the operators' and the planner's entries, which the feed reads. */
+    private final ArrayDeque<Fed> fed = new ArrayDeque<>();
+    /** The operators' entries that have left the feed to make room for the planner's. */
+    private final ArrayDeque<AuditEntry> earlier = new ArrayDeque<>();
+
     private final Map<String, ArrayDeque<AuditEntry>> hosts = new TreeMap<>();
-    private final ArrayDeque<AuditEntry> planned = new ArrayDeque<>();
     private final Map<String, Long> weakMoves = new TreeMap<>();
+    private int ofOperators;
     private long footprint;
-    /** The operators' entries that have made room for others, since the level at which snapshots keep this count. */
+    /** The entries that have left the feed, since the level at which snapshots keep this count. */
     long dropped;
 
     void add(AuditEntry entry, boolean byHost, int level) {
-        ArrayDeque<AuditEntry> entries =
-                byHost ? hosts.computeIfAbsent(entry.subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST)) : operators;
-        entries.add(entry);
-        if (!byHost && entry.action().equals(Balance.WEAK_MOVE)) {
+        if (byHost) {
+            ArrayDeque<AuditEntry> own =
+                    hosts.computeIfAbsent(entry.subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST));
+            own.add(entry);
+            footprint += entry.footprint()
+                    - (own.size() > ENTRIES_OF_A_HOST ? own.remove().footprint() : 0);
+            return;
+        }
+        if (entry.action().equals(Balance.WEAK_MOVE)) {
             weakMoves.put(entry.subject(), entry.micros());
         }
-        footprint += entry.footprint();
-        if (entries.size() > (byHost ? ENTRIES_OF_A_HOST : ENTRIES)) {
-            AuditEntry oldest = entries.remove();
+        feed(new Fed(entry, false), Feature.RIGHTS.existsAt(level));
+        if (++ofOperators > ENTRIES) {
+            ofOperators--;
+            AuditEntry oldest = earlier.remove();
             footprint -= oldest.footprint();
             if (oldest.action().equals(Balance.WEAK_MOVE)) {
                 weakMoves.remove(oldest.subject(), oldest.micros());
             }
-            dropped += !byHost && Feature.RIGHTS.existsAt(level) ? 1 : 0;
         }
     }
 
     void addPlanned(AuditEntry entry) {
-        planned.add(entry);
-        footprint +=
-                entry.footprint() - (planned.size() > ENTRIES ? planned.remove().footprint() : 0);
+        feed(new Fed(entry, true), true);
+    }
+
+    private void feed(Fed next, boolean countsDrops) {
+        fed.add(next);
+        footprint += next.entry().footprint();
+        if (fed.size() > ENTRIES) {
+            Fed oldest = fed.remove();
+            dropped += countsDrops ? 1 : 0;
+            if (oldest.planned()) {
+                footprint -= oldest.entry().footprint();
+            } else {
+                earlier.add(oldest.entry());
+            }
+        }
     }
 
     long footprint() {
@@ -59,14 +82,15 @@ public final class AuditTrail {
         return new ServerAnswer.Audit(entries(), dropped);
     }
 
-    /** Without what the planner did, or hosts to themselves. */
+    /** Without what hosts did to themselves. */
     public ServerAnswer.AuditRun read(ServerRequest.ReadAudit request) {
-        return ServerAnswer.AuditRun.of(request, dropped, operators);
+        return ServerAnswer.AuditRun.of(
+                request, dropped, fed.stream().map(Fed::entry).toList());
     }
 
     /** Oldest first. */
     public List<AuditEntry> entries() {
-        return Stream.concat(Stream.concat(operators.stream(), planned.stream()), byHosts())
+        return Stream.concat(Stream.concat(earlier.stream(), fed.stream().map(Fed::entry)), byHosts())
                 .sorted(Comparator.comparingLong(AuditEntry::micros))
                 .toList();
     }
@@ -84,8 +108,11 @@ public final class AuditTrail {
     Stream<RosterRecord> asRecords() {
         Stream<RosterRecord> kept = Stream.concat(
                 Stream.concat(
-                        operators.stream().map(RosterRecord.Audited::new),
-                        planned.stream().map(RosterRecord.PlanAudited::new)),
+                        earlier.stream().map(RosterRecord.Audited::new),
+                        fed.stream()
+                                .map(each -> each.planned()
+                                        ? new RosterRecord.PlanAudited(each.entry())
+                                        : new RosterRecord.Audited(each.entry()))),
                 byHosts().map(RosterRecord.HostAudited::new));
         return dropped == 0 ? kept : Stream.concat(kept, Stream.of(new RosterRecord.AuditDropped(dropped)));
     }
