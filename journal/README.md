@@ -136,6 +136,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The tests that changed for 0.8.0](changed-tests-0.8.0.md) |
 | | [Three seeds of 0.7.0 were the simulator's faults](three-seeds-settled.md) |
 | | [Documents that contradicted each other](contradictions.md) |
+| | [What the testers of 0.8.0 found](testing-0.8.0.md) |
 | | [Making a green run predict the next](predictable-ci.md) |
 | **Correctness** | [One file for each bug, by subject](bugs/README.md) |
 | | [What the fixes cost together](cost-of-fixes.md) |
