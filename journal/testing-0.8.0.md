@@ -20,6 +20,14 @@ Nobody has tested the planner's fixes afresh, or the fixes for the last four row
 |---|---|---|
 | `4bd718da` | `swap_host` alone, seed 910001 | No promise broke. The judge missed two plants about deadlines, and caught all 111 once it was mended |
 | `403f1cab` | `default`, seed 940001, 150 s | 54,730 acknowledged under 51 faults. D10 broke, since [the audit feed left out the planner's moves](bugs/operations/planner-leans-on-the-audit-trail.md). All else held |
+| `449c7cb1` | The same, with that fixed | Passed: 88,077 acknowledged under 49 faults, and all 111 plants caught |
+
+The other layouts have not run on this release.
+
+## The fault scripts
+
+On `449c7cb1`, or on `29b6fffe`, which lacks only the audit feed's fix, every script that is new since 0.7.0 passed, apart from the three in `faults/known.txt`. So did CI's share of the older ones, and 59 more on holds, devices, clocks and sites.
+Most of the other older scripts have not run. Each fix's author ran its control, on the code of that time.
 
 ## Leads that nobody has followed
 
