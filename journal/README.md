@@ -103,6 +103,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Address books](address-books.md) |
 | | [Relays between leaders](relays.md) |
 | | [Where the grid's time goes](where-time-goes.md) |
+| | [The worst week, on 100 servers](worst-week.md) |
 | | [Leaving a starved leader](stopovers.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
 | | [How few servers carry the fleet](fewest-servers.md) |
