@@ -66,6 +66,7 @@ public record Plan(
                 dice.oneOf(5, 3_000, 3_000),
                 districtSize == 1 ? 2 : 0,
                 4,
+                0,
                 0);
         return new Shape(
                 groupSize + dice.between(0, 1),

@@ -362,6 +362,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public long turnsApplied() {
+        return machine.rules.turnsApplied;
+    }
+
+    @Override
     public long agents() {
         DepotState state = machine.rules.state;
         return (long) state.agents().size() - state.totals.traits.ended();

@@ -226,13 +226,19 @@ final class LeaderTransfer {
                     && tenure.ready(member, gauge.strict(), service.hostsHeard(), patient)
                     && log.couldTransferTo(member)) {
                 tenure.offeredTo(member);
-                handover = Handover.planned(
-                        service,
-                        log,
-                        peers,
-                        peers.peer(member, context.group()),
-                        context.env().nanos());
+                handOverTo(member);
             }
+        }
+    }
+
+    void handOverTo(String member) {
+        if (context.leading() && handover == null && log.couldTransferTo(member)) {
+            handover = Handover.planned(
+                    service,
+                    log,
+                    peers,
+                    peers.peer(member, context.group()),
+                    context.env().nanos());
         }
     }
 

@@ -55,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
 public final class Member<R> implements Node, GroupContext<R> {
+    private static final long SETTLED_SILENCE_NANOS = 500_000_000;
+    private static final int SETTLED_ENTRIES = 200;
+
     /** A depot's new leader passes over all its agents in one step, and takes about a microsecond for each. */
     private static final int MOST_AGENTS_TO_SHARE = 50_000;
 
@@ -544,6 +547,20 @@ public final class Member<R> implements Node, GroupContext<R> {
     /** How it would do as a leader. Only on this member's thread. */
     public Slowness slowness() {
         return leaderTransfer.gauge.reported();
+    }
+
+    /** Only on this member's thread. */
+    public Duty duty() {
+        boolean settled = log.leader() != null
+                && (inOffice || leaderlessNanos() < SETTLED_SILENCE_NANOS)
+                && !log.copying()
+                && log.commitIndex() - log.appliedIndex() < SETTLED_ENTRIES;
+        return new Duty(inOffice, settled, service.turnsApplied());
+    }
+
+    /** Begins a planned handover to that member, whatever the map says, if it can. Only on this member's thread. */
+    public void handOverTo(String member) {
+        leaderTransfer.handOverTo(member);
     }
 
     /** By name. Only on this member's thread. */

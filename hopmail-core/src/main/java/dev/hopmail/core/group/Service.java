@@ -166,6 +166,11 @@ public interface Service<R> {
         return HoldAnswer.Known.NOTHING;
     }
 
+    /** As {@link Duty#turns}. */
+    default long turnsApplied() {
+        return 0;
+    }
+
     /** For status. */
     default long agents() {
         return 0;

@@ -19,6 +19,8 @@ package dev.hopmail.core.node;
  *     packets with servers and 7 ms off the median, but cost 6% more CPU in all. So they are off, and suit a cluster of
  *     a hundred depots whose leaders are short of packets and whose other servers are quick: see journal/relays.md
  * @param relayServers from how many servers on relays are used
+ * @param rehearsalTurns from how many turns a second in a depot that it follows a server that leads none rehearses leading, or 0
+ *     for never: see journal/rehearsal.md
  */
 public record Tuning(
         long pointerTtlMillis,
@@ -35,9 +37,10 @@ public record Tuning(
         int gatherPackets,
         int addressDepots,
         int relayMillis,
-        int relayServers) {
-    public static final Tuning DEFAULT =
-            new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64);
+        int relayServers,
+        int rehearsalTurns) {
+    public static final Tuning DEFAULT = new Tuning(
+            120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64, 2_000);
 
     /** With more, a channel's window would take the gaps for a queue. */
     public static final int MOST_GATHER_MILLIS = 250;
@@ -58,7 +61,8 @@ public record Tuning(
                 packets,
                 addressDepots,
                 relayMillis,
-                relayServers);
+                relayServers,
+                rehearsalTurns);
     }
 
     public Tuning withRouting(int leastDepotsForAddresses, int relayGapMillis, int leastServersForRelays) {
@@ -77,7 +81,8 @@ public record Tuning(
                 gatherPackets,
                 leastDepotsForAddresses,
                 relayGapMillis,
-                leastServersForRelays);
+                leastServersForRelays,
+                rehearsalTurns);
     }
 
     /** Whether a host reads the component of that name. Servers read them all. */

@@ -70,7 +70,8 @@ final class KeptCluster implements AutoCloseable {
                 usual.gatherPackets(),
                 usual.addressDepots(),
                 usual.relayMillis(),
-                usual.relayServers());
+                usual.relayServers(),
+                usual.rehearsalTurns());
     }
 
     private Network network(String name) {

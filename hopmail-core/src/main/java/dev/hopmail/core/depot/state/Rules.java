@@ -27,6 +27,9 @@ public final class Rules {
     /** The sum of the lengths of the values that edits have made. Not replicated. */
     public long editedBytes;
 
+    /** How many it has applied. Not replicated. */
+    public long turnsApplied;
+
     private final GroupContext<DepotRecord> context;
 
     Rules(GroupContext<DepotRecord> context) {
