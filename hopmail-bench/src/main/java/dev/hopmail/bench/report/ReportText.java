@@ -105,6 +105,12 @@ public final class ReportText {
                 "Finding",
                 number(messages.pointersPerMessage()) + " pointers a message, " + counter(results, Counter.HOME_WRITES)
                         + " home writes, " + counter(results, Counter.HOME_LOOKUPS) + " home lookups");
+        item(
+                "Lookups",
+                counter(results, Counter.MAIL_LOOKUPS) + " for mail, " + counter(results, Counter.SWEEP_LOOKUPS)
+                        + " for sweeps, " + counter(results, Counter.PROBE_LOOKUPS) + " for probes, "
+                        + counter(results, Counter.CALL_LOOKUPS) + " for clients' calls, "
+                        + counter(results, Counter.OTHER_LOOKUPS) + " others");
         item("Legs", legs(results.legs()));
         item(
                 "Recoveries",

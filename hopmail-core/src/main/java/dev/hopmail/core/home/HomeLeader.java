@@ -157,6 +157,7 @@ final class HomeLeader {
 
     private void route(Envelope envelope) {
         context.count(Counter.HOME_LOOKUPS);
+        context.count(kindOfLookup(envelope.body()));
         if (envelope.body() instanceof Body.Mail mail && mail.spawn() != null) {
             spawn(envelope, mail, mail.spawn());
             return;
@@ -179,6 +180,16 @@ final class HomeLeader {
                     envelope,
                     () -> desk.refuse(query.ticket(), Problem.UNKNOWN_AGENT, "no agent is named " + envelope.to()));
         }
+    }
+
+    private static Counter kindOfLookup(Body body) {
+        return switch (body) {
+            case Body.Mail _ -> Counter.MAIL_LOOKUPS;
+            case Body.AskMark _, Body.Mark _ -> Counter.SWEEP_LOOKUPS;
+            case Body.Probe _, Body.RoomRequest _ -> Counter.PROBE_LOOKUPS;
+            case Body.Query _ -> Counter.CALL_LOOKUPS;
+            default -> Counter.OTHER_LOOKUPS;
+        };
     }
 
     private void createFor(Envelope envelope, Ticket ticket, AgentRequest.Ingest ingest) {
