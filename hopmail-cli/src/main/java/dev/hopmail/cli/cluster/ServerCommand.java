@@ -12,6 +12,7 @@ import dev.hopmail.runtime.cluster.DevicesFile;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.rehearsal.Understudy;
 import dev.hopmail.runtime.server.ServerProcess;
 import dev.hopmail.runtime.tls.IssuerFolder;
 import java.io.IOException;
@@ -103,6 +104,7 @@ public final class ServerCommand implements Callable<Integer> {
         if (!"off".equals(http)) {
             Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds(), server::verdict);
         }
+        Understudy.standBy(server::members, network, tuning);
         network.hooks().ready();
         return ProcessOptions.serveForever();
     }

@@ -46,6 +46,11 @@ public final class Faults extends ProcessHooks implements Impairable {
         return new Faults(() -> {}, written, read);
     }
 
+    @Override
+    public ProcessHooks apart() {
+        return new Faults();
+    }
+
     /** With the trap for hops. */
     @Override
     public Observer observer(@Nullable Path trace) throws IOException {

@@ -24,7 +24,11 @@ public final class Halt {
         onOrderlyEnd.run();
     }
 
+    /** It returns only on a thread of a {@link Sandbox}, which fails in the process's place. */
     public static void because(Throwable bug) {
+        if (Sandbox.failHere(bug)) {
+            return;
+        }
         try {
             LoggerFactory.getLogger(Halt.class)
                     .error("stopping, because {} failed", Thread.currentThread().getName(), bug);

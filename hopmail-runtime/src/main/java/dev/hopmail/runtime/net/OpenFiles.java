@@ -4,10 +4,10 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The process's limit on open files. A class of its own, since finding that out is slow and few clients need to. */
-final class OpenFiles {
+public final class OpenFiles {
     private static final int USUAL_LIMIT = 1024;
 
-    static final long LIMIT = limit();
+    public static final long LIMIT = limit();
 
     private OpenFiles() {}
 

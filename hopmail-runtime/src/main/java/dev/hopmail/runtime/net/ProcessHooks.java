@@ -21,6 +21,11 @@ public class ProcessHooks {
         return new ProcessHooks(() -> {});
     }
 
+    /** New hooks that share nothing with these. They are of the same class, so that code compiled for them suits these too. */
+    public ProcessHooks apart() {
+        return none();
+    }
+
     /** Tells the parent, if there is one, that this process is serving. */
     public final void ready() {
         onReady.run();

@@ -23,48 +23,64 @@ import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.supervisor.Members;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.FoundingMarkFiles;
-import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A server's members, over its one store. All share a thread while they are light, but for the roster, which takes long steps. */
-final class RunningMembers implements Members {
+public final class RunningMembers implements Members {
     private final String server;
     private final Network network;
-    private final FileStorage storage;
+    private final MemberDisks disks;
     private final Seen seen;
     private final Observer observer;
     private final Tuning tuning;
-    private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
-    private final SpillFolder spill;
-    private final Map<Integer, Running> running = new HashMap<>();
+    private final MemoryBudget memory;
+    private final Map<Integer, Running> running = new ConcurrentHashMap<>();
     private final FoundingPermit permit = new FoundingPermit();
     private Map<String, List<String>> firstDevices = Map.of();
     private @Nullable FoundingMarkFiles marks;
-    private List<ClusterMap.Group> groups = List.of();
+    private volatile @Nullable Topology topology;
+    private volatile long stallNanos;
+    private volatile boolean warm = true;
     private @Nullable List<String> revoked;
     private Consumer<SpillDamage> onDamage = Halt::because;
 
-    private record Running(NodeLoop loop, Member<?> member, SpillFolder.Share spilled) {}
+    private record Running(NodeLoop loop, Member<?> member) {}
 
-    RunningMembers(String server, Network network, FileStorage storage, Seen seen, Observer observer, Tuning tuning)
-            throws IOException {
+    public RunningMembers(
+            String server,
+            Network network,
+            MemberDisks disks,
+            MemoryBudget memory,
+            Seen seen,
+            Observer observer,
+            Tuning tuning) {
         this.server = server;
         this.network = network;
-        this.storage = storage;
+        this.disks = disks;
+        this.memory = memory;
         this.seen = seen;
         this.observer = observer;
         this.tuning = tuning;
-        this.spill = storage.openSpill(memory.mailCacheBytes());
+    }
+
+    /** With the whole heap. */
+    static RunningMembers on(
+            FileStorage files, String server, Network network, Seen seen, Observer observer, Tuning tuning)
+            throws IOException {
+        MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
+        return new RunningMembers(
+                server, network, new FileDisks(files, memory.mailCacheBytes()), memory, seen, observer, tuning);
     }
 
     /** Before any member starts. As for a {@link Fuse}. */
@@ -84,7 +100,7 @@ final class RunningMembers implements Members {
 
     @Override
     public void start(ClusterMap.Group group, Topology topology) {
-        start(group, topology, storage.group(group.id()));
+        start(group, topology, disks.log(group.id()));
     }
 
     void start(ClusterMap.Group group, Topology topology, Storage disk) {
@@ -92,8 +108,7 @@ final class RunningMembers implements Members {
         NodeLoop loop = group.kind() == ClusterMap.Kind.ROSTER
                 ? network.loop(thread, group.id())
                 : network.sharingLoop(thread, group.id());
-        SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
-        loop.spillTo(spilled);
+        loop.spillTo(disks.spill(group.id(), group.kind() == ClusterMap.Kind.DEPOT));
         FoundingMark mark = marks == null ? FoundingMark.NONE : marks.of(group.id(), network.eras());
         ReplicatedLog.Factory log = Raft.factory(
                 disk, server, group.founders(), LogTuning.DEFAULT, mark, () -> permit.covers(group.kind()));
@@ -115,7 +130,7 @@ final class RunningMembers implements Members {
             case DEPOT ->
                 new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory, seen);
         };
-        running.put(group.id(), new Running(loop, member, spilled));
+        running.put(group.id(), new Running(loop, member));
         loop.start(new Fuse(member, onDamage));
     }
 
@@ -131,7 +146,7 @@ final class RunningMembers implements Members {
 
     @Override
     public void update(Topology topology) {
-        groups = topology.map().groups();
+        this.topology = topology;
         network.list(topology.map());
         if (!topology.map().revoked().equals(revoked)) {
             revoked = topology.map().revoked();
@@ -142,6 +157,7 @@ final class RunningMembers implements Members {
 
     @Override
     public void linesMeasured(LineQuality lines) {
+        stallNanos = lines.strict().stallNanos();
         running.values().forEach(each -> each.loop().execute(() -> each.member().linesMeasured(lines)));
     }
 
@@ -149,7 +165,7 @@ final class RunningMembers implements Members {
     public void stop(int group) {
         Running stopped = Objects.requireNonNull(running.remove(group));
         stopped.loop().close();
-        stopped.spilled().close();
+        disks.stopped(group);
         memory.report(group, 0);
     }
 
@@ -160,19 +176,45 @@ final class RunningMembers implements Members {
 
     @Override
     public void deleteStrays() {
-        List.copyOf(storage.groups()).stream()
-                .filter(group -> !running.containsKey(group))
-                .forEach(storage::delete);
-        if (marks != null) {
-            marks.keepOnly(groups.stream().map(ClusterMap.Group::id).collect(Collectors.toSet()));
+        disks.keepOnly(running.keySet());
+        Topology known = topology;
+        if (marks != null && known != null) {
+            marks.keepOnly(
+                    known.map().groups().stream().map(ClusterMap.Group::id).collect(Collectors.toSet()));
         }
+    }
+
+    /** The last that it was given, if any. On any thread. */
+    public @Nullable Topology topology() {
+        return topology;
+    }
+
+    /** The groups whose members run. On any thread. */
+    public Set<Integer> groups() {
+        return Set.copyOf(running.keySet());
+    }
+
+    /** How late a thread with no load has lately been woken, one time in ten. On any thread. */
+    public long stallNanos() {
+        return stallNanos;
+    }
+
+    /** On any thread. */
+    public void noteWarm(boolean now) {
+        warm = now;
+    }
+
+    @Override
+    public boolean warm() {
+        return warm;
     }
 
     @Override
     public boolean diskFails() {
-        return storage.fails();
+        return disks.fails();
     }
 
+    /** On any thread. */
     @Override
     public void visit(int group, Consumer<Member<?>> visitor) {
         Running each = running.get(group);

@@ -50,7 +50,7 @@ public final class ServerProcess implements AutoCloseable {
     private final StagedFolder staged;
     private final AtomicBoolean following = new AtomicBoolean();
     private @Nullable FileStorage storage;
-    private @Nullable RunningMembers members;
+    private volatile @Nullable RunningMembers members;
     private @Nullable NodeLoop supervisor;
     private volatile Supplier<Watchdog.@Nullable Verdict> verdict = () -> null;
     private boolean listening;
@@ -128,7 +128,7 @@ public final class ServerProcess implements AutoCloseable {
         network.awaitNodes();
         eras.heard(files.identity().next());
         Seen seen = SeenFile.open(settings.data());
-        members = new RunningMembers(name, network, files, seen, settings.observer(), settings.tuning());
+        members = RunningMembers.on(files, name, network, seen, settings.observer(), settings.tuning());
         members.foundWith(settings.firstDevices());
         if (settings.marks() != null) {
             members.markIn(new FoundingMarkFiles(
@@ -162,6 +162,11 @@ public final class ServerProcess implements AutoCloseable {
         };
         loop.start(steward);
         membersStarted.join();
+    }
+
+    /** Those that it has now. They are replaced whenever it begins again. */
+    public RunningMembers members() {
+        return Objects.requireNonNull(members);
     }
 
     /** How its loops are, or null while it runs none. It waits for none of them. */

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.DERUTF8String;
@@ -77,15 +78,31 @@ public final class Authority {
             throw new IllegalArgumentException(folder + " already holds a certificate authority");
         }
         KeyPair pair = Credentials.newKeyPair();
+        X509Certificate certificate = signItself(cluster, pair);
+        Pem.write(folder.resolve(Credentials.CA_FILE), List.of(certificate));
+        Pem.write(folder.resolve(KEY_FILE), pair.getPrivate());
+        return new Authority(folder, List.of(certificate), pair.getPrivate());
+    }
+
+    /** Issues credentials of a new authority. No key is written anywhere, so only this process can use them. */
+    public static Function<Identity, Credentials> throwaway(String cluster) {
+        KeyPair own = Credentials.newKeyPair();
+        X509Certificate authority = signItself(cluster, own);
+        return identity -> {
+            KeyPair pair = Credentials.newKeyPair();
+            X509Certificate signed =
+                    sign(authority, own.getPrivate(), identity, 0, pair.getPublic(), List.of(), LIFETIME);
+            return new Credentials(signed, authority, pair.getPrivate());
+        };
+    }
+
+    private static X509Certificate signItself(String cluster, KeyPair pair) {
         X500Name name = subject(cluster, List.of("authority"), "Hopmail");
         try {
             X509v3CertificateBuilder draft = draft(name, name, pair.getPublic(), OWN_LIFETIME)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            X509Certificate certificate = seal(draft, pair.getPrivate());
-            Pem.write(folder.resolve(Credentials.CA_FILE), List.of(certificate));
-            Pem.write(folder.resolve(KEY_FILE), pair.getPrivate());
-            return new Authority(folder, List.of(certificate), pair.getPrivate());
+            return seal(draft, pair.getPrivate());
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("cannot make a certificate authority", e);
         }
@@ -179,13 +196,26 @@ public final class Authority {
     }
 
     public X509Certificate sign(Identity identity, PublicKey subjectKey, List<String> addresses, Duration lifetime) {
+        boolean server = identity.role() == Identity.Role.SERVER;
+        List<String> names =
+                server ? Stream.concat(addresses.stream(), apiNames().stream()).toList() : addresses;
+        return sign(certificate, key, identity, server ? generation() : 0, subjectKey, names, lifetime);
+    }
+
+    private static X509Certificate sign(
+            X509Certificate certificate,
+            PrivateKey key,
+            Identity identity,
+            long generation,
+            PublicKey subjectKey,
+            List<String> names,
+            Duration lifetime) {
         Limits.checkName("an identity's", identity.name());
         X500Name issuer =
                 X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
         String role = identity.role().name().toLowerCase(Locale.ROOT);
-        long generation = identity.role() == Identity.Role.SERVER ? generation() : 0;
         X500Name subject = subject(
-                cluster(),
+                Credentials.clusterOf(certificate),
                 generation == 0 ? List.of(role) : List.of(role, Credentials.GENERATION + generation),
                 identity.name());
         KeyPurposeId[] purposes = identity.role() == Identity.Role.SERVER
@@ -196,10 +226,7 @@ public final class Authority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                    .addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier());
-            List<String> names = identity.role() == Identity.Role.SERVER
-                    ? Stream.concat(addresses.stream(), apiNames().stream()).toList()
-                    : addresses;
+                    .addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier(certificate));
             if (!names.isEmpty()) {
                 draft.addExtension(Extension.subjectAlternativeName, false, alternativeNames(names));
             }
@@ -210,7 +237,7 @@ public final class Authority {
     }
 
     /** Its own, however a company's tools made it, and without its serial number, which changes when it is renewed. */
-    private AuthorityKeyIdentifier keyIdentifier() throws GeneralSecurityException {
+    private static AuthorityKeyIdentifier keyIdentifier(X509Certificate certificate) throws GeneralSecurityException {
         return new AuthorityKeyIdentifier(new JcaX509ExtensionUtils()
                 .createAuthorityKeyIdentifier(certificate)
                 .getKeyIdentifierOctets());

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +57,9 @@ public final class Credentials {
         }
     }
 
-    private final Path folder;
+    /** Null for those of a {@link Authority#throwaway}. */
+    private final @Nullable Path folder;
+
     private final X509Certificate authority;
     /** Only a person's groups and provider ever change. */
     private volatile Identity identity;
@@ -69,6 +73,13 @@ public final class Credentials {
         proof = readProof();
         authority = authorityIn(proof.chain());
         identity = identityOf(proof.certificate());
+    }
+
+    Credentials(X509Certificate certificate, X509Certificate authority, PrivateKey key) {
+        this.folder = null;
+        this.authority = authority;
+        proof = new Proof(List.of(certificate, authority), key, List.of());
+        identity = identityOf(certificate);
     }
 
     /** Throws {@link IllegalArgumentException}, naming the file and the cause, if the folder cannot be used. */
@@ -192,6 +203,7 @@ public final class Credentials {
     }
 
     private Proof readProof() {
+        Path folder = folder();
         Path pending = folder.resolve(OwnRenewal.PENDING_FILE);
         return Files.exists(pending) && !hasPair(folder)
                 ? readProof(pending, pending)
@@ -210,7 +222,7 @@ public final class Credentials {
 
     private Proof readProof(Path file, Path keyFile) {
         List<Long> written = written();
-        List<X509Certificate> chain = chainIn(folder, file);
+        List<X509Certificate> chain = chainIn(folder(), file);
         X509Certificate certificate = chain.getFirst();
         Instant expiry = certificate.getNotAfter().toInstant();
         // One that was always short-lived, such as a join token's, is not meant to be renewed.
@@ -230,10 +242,12 @@ public final class Credentials {
     }
 
     private List<Long> written() {
-        return List.of(
-                folder.resolve(CA_FILE).toFile().lastModified(),
-                folder.resolve(CERTIFICATE_FILE).toFile().lastModified(),
-                folder.resolve(KEY_FILE).toFile().lastModified());
+        return folder == null
+                ? List.of()
+                : List.of(
+                        folder.resolve(CA_FILE).toFile().lastModified(),
+                        folder.resolve(CERTIFICATE_FILE).toFile().lastModified(),
+                        folder.resolve(KEY_FILE).toFile().lastModified());
     }
 
     /** The files are copied in one at a time, in any order, so a handshake may come between them. */
@@ -282,8 +296,13 @@ public final class Credentials {
         return proof;
     }
 
+    /** False if they are only in memory, and so have no {@link #folder}. */
+    public boolean stored() {
+        return folder != null;
+    }
+
     public Path folder() {
-        return folder;
+        return Objects.requireNonNull(folder);
     }
 
     public Identity identity() {
@@ -343,7 +362,7 @@ public final class Credentials {
             factory.init(anchors);
             return new ClusterTrust((X509ExtendedTrustManager) factory.getTrustManagers()[0]);
         } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalStateException("cannot trust " + folder.resolve(CA_FILE), e);
+            throw new IllegalStateException("cannot trust " + folder().resolve(CA_FILE), e);
         }
     }
 

@@ -99,8 +99,8 @@ class KeptDataWriter {
                     folder.data(server.name()), network.credentials().owner(), new DiskFaults());
             network.eras().enter(files.identity().era());
             network.levels().resume(LevelFile.read(folder.data(server.name())), _ -> true);
-            RunningMembers members = new RunningMembers(
-                    server.name(), network, files, Seen.in(new HashMap<>()), Observer.NONE, Tuning.DEFAULT);
+            RunningMembers members = RunningMembers.on(
+                    files, server.name(), network, Seen.in(new HashMap<>()), Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {
                 members.start(group, new Topology(map), eager(files.group(group.id()), wanted));
