@@ -63,6 +63,7 @@ Mail, hops, timers and the lives of agents. [The index](../README.md) lists the 
 - [Discarded mail landed after a purge](k9-mail-lands-after-purge.md)
 - [Each message to a half-full mailbox walked its agent's whole outbox](half-full-mailbox-scans-whole-outbox.md)
 - [Mail for missing names held up a new agent's](missing-names-hold-up-other-mail.md)
+- [Mail passed a step after a large turn](mail-passes-step-after-large-turn.md)
 - [Mail passed the step of an empty group](mail-passes-step-of-empty-group.md)
 - [One cluster's console erased another's doubt](console-shares-doubts-between-clusters.md)
 - [Other content under a used number was called a duplicate](other-content-is-called-duplicate.md)

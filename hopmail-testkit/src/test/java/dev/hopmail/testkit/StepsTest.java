@@ -13,6 +13,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Step;
+import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.api.UnreadableMessage;
@@ -24,10 +25,12 @@ import dev.hopmail.client.Sender;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StepsTest {
     private static final Duration LIMIT = Duration.ofSeconds(30);
@@ -60,6 +63,24 @@ class StepsTest {
                     turn.all(ping(turn, 5), turn.ask(DeviceRead.at("host-1", "rtu", "volts")), turn.command(open))
                             .then("joined", 9);
                 case "none" -> turn.all().then("joined", 0);
+                case "none, with a large write" -> {
+                    turn.set(StateKey.bytes("plan"), noise(300_000));
+                    turn.all().then("joined", 0);
+                }
+                case "none twice" -> {
+                    turn.all().then("joined", 0);
+                    turn.all().then("joined", 0);
+                }
+                case "none, after an old timer" -> {
+                    turn.setTimer("old", turn.now().minus(LIMIT), 0);
+                    turn.hop("host-2");
+                    turn.all().then("joined", 0);
+                }
+                case "none, and retire" -> {
+                    turn.all().then("joined", 0);
+                    turn.retire();
+                }
+                case "none, 100 times" -> turn.all().then("looped", 100);
                 case "both" -> turn.all(ping(turn, 5), turn.command(open)).then("joined", 2);
                 case "huge context" -> {
                     Wait wait = ping(turn, 1);
@@ -100,6 +121,23 @@ class StepsTest {
                 default -> turn.emit("log", "mail " + message.payload().kind());
             }
         }
+
+        private static byte[] noise(int length) {
+            byte[] bytes = new byte[length];
+            new Random(1).nextBytes(bytes);
+            return bytes;
+        }
+
+        @Step
+        void looped(Turn turn, List<Answer> answers, int left) {
+            turn.emit("log", "looped");
+            if (left > 1) {
+                turn.all().then("looped", left - 1);
+            }
+        }
+
+        @Override
+        public void onTimer(Turn turn, Timer timer) {}
 
         private static Wait ping(Turn turn, int number) {
             return turn.ask("peer", new Ping(number), LIMIT);
@@ -342,16 +380,43 @@ class StepsTest {
         assertThat(log(cluster)).containsExactly("OK 5", "OK", "joined 2");
     }
 
-    @Test
-    void theStepOfAnEmptyGroupGoesBeforeWaitingMail() {
+    /** Both wait in the asker's mailbox before it handles the first. */
+    private TestCluster sendTogether(Object first, Object second) {
         TestCluster cluster = start(builder());
         cluster.await(cluster.client().pause("asker"));
-        cluster.send("asker", "none");
-        cluster.send("asker", 1);
+        cluster.send("asker", first);
+        cluster.send("asker", second);
         cluster.await(cluster.client().resume("asker"));
         cluster.settle();
+        return cluster;
+    }
 
-        assertThat(log(cluster)).containsExactly("joined 0", "mail Integer");
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "none, with a large write", "none, after an old timer", "none, and retire"})
+    void theStepOfAnEmptyGroupGoesBeforeWaitingMail(String order) {
+        assertThat(log(sendTogether(order, 1))).containsExactly("joined 0", "mail Integer");
+    }
+
+    @Test
+    void soDoesEachOfSeveral() {
+        assertThat(log(sendTogether("none twice", 1))).containsExactly("joined 0", "joined 0", "mail Integer");
+    }
+
+    @Test
+    void mailPassesALoopOfThemAfter64() {
+        List<String> log = log(sendTogether("none, 100 times", 1));
+
+        assertThat(log).hasSize(101);
+        assertThat(log.indexOf("mail Integer")).isEqualTo(64);
+    }
+
+    @Test
+    void aRetiringAgentEndsAfterThoseButLoopsNoFurther() {
+        TestCluster cluster = sendTogether("retire", "none, 100 times");
+        cluster.advance(Duration.ofSeconds(5));
+
+        assertThat(log(cluster)).hasSize(64);
+        assertThatThrownBy(() -> cluster.send("asker", 1)).hasMessageContaining("retired");
     }
 
     @Test

@@ -2,10 +2,13 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
+import dev.hopmail.core.step.NextSteps;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A host's working copy of one agent. While a {@link Job} runs, that job alone touches the fields that turns change. */
@@ -46,6 +49,9 @@ final class Guest {
     /** Null until a turn of this copy opens or ends a wait. */
     @Nullable
     WaitCounts waits;
+
+    /** The timers of its {@link NextSteps}, some of which may have fired. Null if there are none, as is usual. */
+    private @Nullable NavigableSet<String> nextSteps;
 
     @Nullable
     Agent instance;
@@ -113,11 +119,38 @@ final class Guest {
         unfinishedEffects = copy.unfinishedEffects();
         retiring = copy.retiring();
         caution = copy.caution();
-        if (copy.timerFirst() || TurnWaits.endsEmptyGroup(memory.nextTimer())) {
+        if (copy.timerFirst()) {
             timer = TimerState.ADMITTED;
             timerPassedOver = true;
         }
         findNextTimer();
+        if (memory.timerCount() > 0) {
+            memory.timerNames().forEach(this::noteIfStep);
+        }
+    }
+
+    void noteIfStep(String timer) {
+        if (NextSteps.isTimer(timer)) {
+            nextSteps = nextSteps == null ? new TreeSet<>() : nextSteps;
+            nextSteps.add(timer);
+        }
+    }
+
+    /** Between turns: the timer of the step that must be its next, or null. */
+    Action.@Nullable SetTimer nextStep() {
+        for (; nextSteps != null && !nextSteps.isEmpty(); nextSteps.removeFirst()) {
+            Action.SetTimer step = memory.timer(nextSteps.first());
+            if (step != null) {
+                return step;
+            }
+        }
+        nextSteps = null;
+        return null;
+    }
+
+    /** Leaves the steps that it came with to wait as timers do. */
+    void forgoNextSteps() {
+        nextSteps = null;
     }
 
     /** Whether it waits for nothing and has nothing but timers to do, so that a message may run as it comes. */

@@ -24,9 +24,6 @@ final class Job implements Handlers.Task {
     /** After this much it gives way, so that it cannot overrun its host's window by more than a turn. */
     private static final int MOST_WEIGHT = 256 << 10;
 
-    /** Then mail may pass, or a step that loops through empty groups would keep all of it waiting. */
-    private static final int MOST_STEPS_PUT_FIRST = 64;
-
     private static final long NO_BUNDLE = -1;
     // Not null, since an agent that has run here need not wait for the next bundle.
     private static final Agent RELEASED = (_, _) -> {};
@@ -91,7 +88,6 @@ final class Job implements Handlers.Task {
     private @Nullable Runnable mishap;
 
     private long weight;
-    private int stepsPutFirst;
     // Guarded by this job, except on the host's thread, which is the only one to look.
     private @Nullable Step running;
     private @Nullable Thread thread;
@@ -208,9 +204,9 @@ final class Job implements Handlers.Task {
         if (timer != null && !timer.equals(guest.memory.timer(timer.name()))) {
             steps.remove();
         }
-        Action.SetTimer next = turn.nextStep();
+        Action.SetTimer next = guest.nextStep();
         // A careful guest announces each turn, so its step waits for the next job.
-        if (next != null && !guest.careful() && ++stepsPutFirst <= MOST_STEPS_PUT_FIRST) {
+        if (next != null && !guest.careful()) {
             steps.addFirst(Step.fire(guest.attachment, next));
         }
     }

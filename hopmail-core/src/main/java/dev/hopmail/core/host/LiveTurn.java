@@ -21,6 +21,7 @@ import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.step.MarkedMail;
+import dev.hopmail.core.step.NextSteps;
 import dev.hopmail.core.step.WaitNames;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
@@ -158,9 +159,10 @@ final class LiveTurn implements Turn {
         return waits();
     }
 
-    /** The timer of an empty group that it has begun, if any. */
-    Action.@Nullable SetTimer nextStep() {
-        return waits == null ? null : waits.nextStep();
+    /** The name of the timer that it runs on, if any. */
+    @Nullable
+    String firing() {
+        return step.timer == null ? null : step.timer.name();
     }
 
     TurnWaits waits() {
@@ -222,7 +224,9 @@ final class LiveTurn implements Turn {
         if (retire) {
             actions.add(new Action.Retire());
             guest.retiring = true;
-            memory.cancelAll();
+            memory.timerNames().stream()
+                    .filter(name -> !NextSteps.isTimer(name))
+                    .forEach(memory::cancel);
             guest.waits = null;
         }
         if (hop != null) {

@@ -249,6 +249,18 @@ final class Scheduler implements Job.Listener {
         if (guest.arrival != null) {
             steps.add(Step.arrive(guest.attachment));
         }
+        if (guest.timersHeld && guest.instance == null) {
+            // One of them may wait for room, which only its mail would free.
+            guest.forgoNextSteps();
+        }
+        Action.SetTimer next = guest.nextStep();
+        if (next != null) {
+            // Its job goes on from an arrival to that step by itself.
+            if (steps.isEmpty()) {
+                steps.add(Step.fire(guest.attachment, next));
+            }
+            return steps;
+        }
         // Mail goes before the timer, or an agent that is always due to hop would handle none. But a timer that mail
         // has
         // crowded out of one job opens the next.

@@ -7,6 +7,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.Wait;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.core.mail.RawValues;
+import dev.hopmail.core.step.NextSteps;
 import dev.hopmail.core.step.StepMethod;
 import dev.hopmail.core.step.StoredWait;
 import dev.hopmail.core.step.WaitNames;
@@ -51,7 +52,6 @@ final class TurnWaits {
     private long reservedBytes;
     // Questions that have no timer yet.
     private int timersOwed;
-    private @Nullable String emptyGroup;
     private int ids;
 
     /** Before the turn has opened or ended any. */
@@ -100,15 +100,6 @@ final class TurnWaits {
             turn.reserve(measure);
             reservedBytes += measure;
         }
-    }
-
-    static boolean endsEmptyGroup(Action.@Nullable SetTimer timer) {
-        StoredWait wait = timer != null && WaitNames.isWait(timer.name()) ? ofTimer(timer) : null;
-        return wait != null && !wait.group().isEmpty() && wait.size() == 0;
-    }
-
-    Action.@Nullable SetTimer nextStep() {
-        return emptyGroup == null ? null : memory.timer(WaitNames.ofWait(emptyGroup));
     }
 
     private byte[] value(String key) {
@@ -401,7 +392,7 @@ final class TurnWaits {
         if (due == null) {
             turn.writeRaw(WaitNames.ofWait(id), wait.encode());
             stored.add(wait);
-        } else if (!guest.retiring) {
+        } else if (!guest.retiring || NextSteps.isTimer(WaitNames.ofWait(id))) {
             turn.putTimer(WaitNames.ofWait(id), due, new Payload("", wait.encode()));
             stored.add(wait);
         }
@@ -431,8 +422,9 @@ final class TurnWaits {
             }
             if (members.isEmpty()) {
                 // Its step still needs a turn of its own.
-                write(group, turn.now(), new StoredWait(step, "", group, 0, 0, null), stored);
-                emptyGroup = emptyGroup == null ? group : emptyGroup;
+                String id = NextSteps.idOf(group, turn.firing());
+                write(id, turn.now(), new StoredWait(step, "", group, 0, 0, null), stored);
+                guest.noteIfStep(WaitNames.ofWait(id));
             }
         }
 

@@ -8,6 +8,7 @@ import dev.hopmail.client.AgentFilter;
  *
  * <pre>
  * &#64;wait/ID                    a timer or a value with a {@link StoredWait}
+ * &#64;wait/next.COUNT.GROUP      the timer of one of the {@link NextSteps}
  * &#64;wait/all/GROUP/INDEX       an answer that waits for the rest of its group
  * &#64;wait/all/GROUP/context     the group's context
  * tag:hopmail.step.STEP       is there while any wait names that step

@@ -392,7 +392,7 @@ public final class ClientRules {
                 agent.outside.keySet().forEach(sender -> agent.changeLane(sender, OutsideLane::skipAllWaiting));
             }
             case RETIRE -> {
-                agent.retire();
+                rules.retire(agent);
                 rules.reattach(agent);
             }
             case RESOLVE_ACTED,

@@ -565,9 +565,4 @@ public final class Resident extends AgentHeader {
         lanes().foreseeAll();
         return peekRest() + name.length() + effects.size() + outside.size() + trail.size();
     }
-
-    void retire() {
-        mailbox().close();
-        memory().cancelAll();
-    }
 }

@@ -8,6 +8,9 @@ import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Mailbox;
+import dev.hopmail.core.step.NextSteps;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.uplink.Action;
 import org.jspecify.annotations.Nullable;
 
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
@@ -118,12 +121,24 @@ public final class Rules {
         }
     }
 
+    void retire(Resident agent) {
+        agent.mailbox().close();
+        agent.memory().timers().stream()
+                .filter(timer -> !outlastsRetirement(timer))
+                .forEach(timer -> agent.memory().cancel(Name.of(timer.name())));
+    }
+
+    private boolean outlastsRetirement(Action.SetTimer timer) {
+        return NextSteps.isTimer(timer.name()) && !follows(OldRule.RETIREMENT_CANCELS_STEPS);
+    }
+
     void endIfDrained(Resident agent) {
         if (agent.mailbox().closed()
                 && !agent.ended
                 && agent.mailbox().waiting() == 0
                 && agent.outbox().isEmpty()
-                && agent.effects.size() == 0) {
+                && agent.effects.size() == 0
+                && agent.memory().timers().stream().noneMatch(this::outlastsRetirement)) {
             OrderEnd.settle(agent, depot());
             detach(agent);
             events.unseating(agent);

@@ -198,10 +198,6 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
         }
     }
 
-    void cancelAll() {
-        timers().forEach(timer -> cancel(Name.of(timer.name())));
-    }
-
     private static In timerData(AgentHeader agent, int item) {
         return new In(
                 agent.tables().dataArray(agent.timers, item),

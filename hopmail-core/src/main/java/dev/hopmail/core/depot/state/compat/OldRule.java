@@ -92,6 +92,9 @@ public enum OldRule {
     /** A departure read its whole mailbox, for records of a forgotten source that pass for a lane's letters. */
     STRAYS_SEARCHED(1, 8),
 
+    /** A retirement cancelled the step of an empty group. */
+    RETIREMENT_CANCELS_STEPS(1, 8),
+
     /** A client's oldest closed lane was forgotten to make room for another. */
     CLOSED_LANES_EVICTED(1, 6),
     /** A broadcast's mail could be dropped without its courier's knowledge. */
