@@ -122,9 +122,9 @@ public final class Host implements Node {
         depotLinks.onDistrict(interlock::heard);
         this.performer =
                 new Performer(context, endedBoots, confirmations, commandLeases, interlock, readings, this::send);
-        this.inlets = new Inlets(env, name, connectors, spool, depotLinks.clock()::micros);
+        this.inlets = new Inlets(env, name, connectors, spool, depotLinks.clock()::micros, context.salt());
         depotLinks.reportDevices(inlets::eventsLost, inlets::unreachable, inlets::backlogs);
-        this.description = new Description(env, fleet, this::inSession);
+        this.description = new Description(env, fleet, this::inSession, inlets::spoolLife);
     }
 
     /** Tells this process from any other under its name. From any thread. */

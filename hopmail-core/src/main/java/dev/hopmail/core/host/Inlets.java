@@ -20,6 +20,7 @@ import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.source.SpoolLife;
 import dev.hopmail.core.spool.EventSpool;
 import dev.hopmail.core.spool.SpoolDisk;
 import dev.hopmail.core.spool.SpoolHost;
@@ -77,7 +78,7 @@ final class Inlets {
     private boolean ended;
     private volatile boolean stopping;
 
-    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk, LongSupplier clock) {
+    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk, LongSupplier clock, long boot) {
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
@@ -86,7 +87,7 @@ final class Inlets {
             @Override
             public CompletableFuture<Answer> carry(String agent, AgentRequest.Ingest ingest) {
                 boolean known = uplink == null || Feature.EVENT_TAILS.existsAt(uplink.level());
-                return Inlets.this.carry(agent, known ? ingest : withoutSightings(ingest));
+                return Inlets.this.carry(agent, known ? withLife(ingest) : withoutSightings(ingest));
             }
 
             @Override
@@ -99,7 +100,8 @@ final class Inlets {
                 return uplink != null;
             }
         };
-        this.spool = new EventSpool(env, disk, host + "/spool/", forSpool, this::handOver, this::warn);
+        this.spool =
+                new EventSpool(env, disk, host + "/spool/", forSpool, this::handOver, this::warn, SpoolLife.of(boot));
     }
 
     /** Before any session, so that a host that is cut off listens to its devices. */
@@ -160,6 +162,16 @@ final class Inlets {
     /** Names a few of the devices that their connectors cannot reach. It is empty if there is none. */
     String unreachable() {
         return unreachable.isEmpty() ? "" : Names.summary(List.copyOf(unreachable));
+    }
+
+    /** Its {@link SpoolLife}, as far as the cluster may hear of one. */
+    long spoolLife() {
+        return connectors.isEmpty() || !env.levels().has(Feature.KNOWN_SPOOLS) ? SpoolLife.NONE : spool.life();
+    }
+
+    private AgentRequest.Ingest withLife(AgentRequest.Ingest ingest) {
+        Declaration declared = ingest.declaration();
+        return declared.onlyAfterJump() ? ingest.as(ingest.source(), declared.inLife(spoolLife())) : ingest;
     }
 
     private static AgentRequest.Ingest withoutSightings(AgentRequest.Ingest ingest) {

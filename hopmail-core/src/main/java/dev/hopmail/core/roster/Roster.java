@@ -13,7 +13,6 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.RecordLayout;
@@ -39,6 +38,7 @@ import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.core.roster.state.RosterChunks;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
+import dev.hopmail.core.source.SpoolLife;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -580,7 +580,10 @@ public final class Roster implements Service<RosterRecord> {
         switch (request) {
             case SupervisorRequest.Describe describe -> {
                 upgrades.reported(state, new Identity(Identity.Role.HOST, caller), describe.release());
-                describe(caller, describe.profile(), reply);
+                describe(
+                        new RosterRecord.Described(
+                                caller, describe.profile(), state.knowsSpools() ? describe.life() : SpoolLife.NONE),
+                        reply);
             }
             case SupervisorRequest.CheckLocks check -> {
                 // Otherwise it is asked again.
@@ -594,10 +597,15 @@ public final class Roster implements Service<RosterRecord> {
                 context.confirm(() -> reply.accept(DONE));
             case SupervisorRequest.ReadVersion _ ->
                 context.confirm(() -> reply.accept(new RosterAnswer.Version(state.version())));
-            case SupervisorRequest.FindHosts(List<HostFilter> filters)
+            case SupervisorRequest.FindHosts(List<HostFilter> filters, List<String> spools)
             when state.founded() ->
-                context.confirm(() -> reply.accept(new RosterAnswer.Hosts(state.directory.find(
-                        filters.subList(0, Math.min(filters.size(), Limits.HOST_FILTERS)), state.map()))));
+                context.confirm(() -> reply.accept(new RosterAnswer.Hosts(
+                        state.directory.find(
+                                filters.subList(0, Math.min(filters.size(), Limits.HOST_FILTERS)), state.map()),
+                        spools.stream()
+                                .limit(Limits.HOST_FILTERS)
+                                .map(state.directory::firstLife)
+                                .toList())));
             case SupervisorRequest.Stopping _, SupervisorRequest.Redeem _ -> {
                 hostRequests.add(caller, request, reply);
                 runErrands();
@@ -630,19 +638,19 @@ public final class Roster implements Service<RosterRecord> {
         return (state.founded() ? state.topology() : context.topology()).host(name) != null;
     }
 
-    private void describe(String host, HostProfile profile, Consumer<Answer> reply) {
+    private void describe(RosterRecord.Described described, Consumer<Answer> reply) {
         try {
-            profile.checked();
+            described.profile().checked();
         } catch (IllegalArgumentException breach) {
             reply.accept(new ServerAnswer.Refused(Problem.INVALID, String.valueOf(breach.getMessage())));
             return;
         }
         // Behind whatever an earlier run of that host said, which may not have committed yet.
         context.afterCommit(() -> {
-            if (state.directory.profile(host).equals(profile)) {
+            if (state.directory.has(described)) {
                 context.confirm(() -> reply.accept(DONE));
             } else {
-                context.propose(new RosterRecord.Described(host, profile));
+                context.propose(described);
                 context.afterCommit(() -> reply.accept(DONE));
             }
         });

@@ -9,6 +9,8 @@ import dev.hopmail.core.codec.Since;
  * @param formerName for a device's events, the name under which their host sent them below level 8. Otherwise empty
  * @param onlyAfterJump a record is saved, but delivered only if the counter has jumped just before it
  * @param standby a host reports a device by a grant, and not as the register's. The leader that takes the call sets it
+ * @param life the {@link SpoolLife} of a spool that sends a queue's first notice. That leader may make it {@link SpoolLife#DOUBTED},
+ *     and the notice is then delivered without a jump too
  */
 @Since(8)
 public record Declaration(
@@ -16,31 +18,37 @@ public record Declaration(
         long countsFrom,
         String formerName,
         boolean onlyAfterJump,
-        @Since(9) boolean standby) {
+        @Since(9) boolean standby,
+        @Since(9) long life) {
     public static final long NO_COUNTER = -1;
-    public static final Declaration NEVER_RESTARTS = new Declaration(Epoch.ONLY, NO_COUNTER, "", false, false);
+    public static final Declaration NEVER_RESTARTS =
+            new Declaration(Epoch.ONLY, NO_COUNTER, "", false, false, SpoolLife.NONE);
 
     public Declaration in(Epoch other) {
-        return new Declaration(other, countsFrom, formerName, onlyAfterJump, standby);
+        return new Declaration(other, countsFrom, formerName, onlyAfterJump, standby, life);
     }
 
     public Declaration counting(long first) {
         if (first < 0) {
             throw new IllegalArgumentException("a counter begins at 0 or above, not at " + first);
         }
-        return new Declaration(epoch, first, formerName, onlyAfterJump, standby);
+        return new Declaration(epoch, first, formerName, onlyAfterJump, standby, life);
     }
 
     public Declaration formerly(String name) {
-        return new Declaration(epoch, countsFrom, name, onlyAfterJump, standby);
+        return new Declaration(epoch, countsFrom, name, onlyAfterJump, standby, life);
     }
 
     public Declaration deliveredOnlyAfterJump() {
-        return new Declaration(epoch, countsFrom, formerName, true, standby);
+        return new Declaration(epoch, countsFrom, formerName, true, standby, life);
     }
 
     public Declaration byStandby(boolean granted) {
-        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, granted);
+        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, granted, life);
+    }
+
+    public Declaration inLife(long given) {
+        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, standby, given);
     }
 
     /** At least its encoded size. */

@@ -193,7 +193,7 @@ public final class Deduplicator {
         }
         own = own.with(letter, era, missed > 0);
         changed = true;
-        return missed > 0 || !declared.onlyAfterJump();
+        return missed > 0 || !declared.onlyAfterJump() || declared.life() == SpoolLife.DOUBTED;
     }
 
     private long missedBefore(long position) {

@@ -6,6 +6,8 @@ import dev.hopmail.api.Spool;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.source.SpoolLife;
 import dev.hopmail.core.spool.SpoolQueue.Offer;
 import dev.hopmail.core.spool.SpooledEvent.Kind;
 import java.time.Duration;
@@ -27,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's spool: it stores its devices' events, and forwards them whenever the cluster can be reached. See journal/spool.md. */
 public final class EventSpool {
-    /** Follows the device's name in its source's, so that the spool's numbers never meet the device's own. */
-    static final String SUFFIX = "/spool";
-
     private static final int MOST_EVENT_BYTES = 64 << 10;
     private static final int MOST_REPEATS = 16_384;
     private static final int MOST_QUEUES = 4_096;
@@ -41,6 +40,7 @@ public final class EventSpool {
     private final SpoolContext context;
     private final Predicate<Runnable> handOver;
     private final SourceWriters sources;
+    private final LifeNote life;
     /** The one that had an event longest ago is first. */
     private final SequencedMap<String, SpoolQueue> queues = new LinkedHashMap<>();
 
@@ -59,6 +59,7 @@ public final class EventSpool {
      * @param sourcePrefix what the host expects before a device's name
      * @param handOver runs a task on the host's thread, or says that the host has ended
      * @param warnings takes a subject and a text, and bounds their rate
+     * @param newLife its {@link SpoolLife}, unless that of an earlier process goes on
      */
     public EventSpool(
             Env env,
@@ -66,7 +67,9 @@ public final class EventSpool {
             String sourcePrefix,
             SpoolHost host,
             Predicate<Runnable> handOver,
-            BiConsumer<String, String> warnings) {
+            BiConsumer<String, String> warnings,
+            long newLife) {
+        life = new LifeNote(disk, newLife);
         this.handOver = handOver;
         // The forwarders bound what they hand in.
         sources = new SourceWriters(env, new PacedCarrier(env, host), Long.MAX_VALUE, handOver, (_, _, _) -> {});
@@ -84,8 +87,8 @@ public final class EventSpool {
                 new SpoolContext.Usage(),
                 new HeapRoom(),
                 new HeapRoom(),
-                device -> sources.open(sourcePrefix + device + SUFFIX, 0),
-                name -> sources.withdraw(sourcePrefix + name.device() + SUFFIX, 0, name.agent()),
+                device -> sources.open(sourcePrefix + device + DeviceNames.SPOOL, 0),
+                name -> sources.withdraw(sourcePrefix + name.device() + DeviceNames.SPOOL, 0, name.agent()),
                 warnings);
     }
 
@@ -129,6 +132,11 @@ public final class EventSpool {
         if (unread.hasNext()) {
             var _ = unread.next().load().thenRunAsync(() -> loadNext(unread), context.thread());
         }
+    }
+
+    /** Its {@link SpoolLife}. */
+    public long life() {
+        return life.get();
     }
 
     /** Its host has a session in that era. */

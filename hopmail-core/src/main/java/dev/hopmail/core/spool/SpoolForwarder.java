@@ -336,7 +336,7 @@ final class SpoolForwarder {
         }
         return context.disk()
                 .keepDeadLetter(
-                        DeviceNames.sourceOf(device + EventSpool.SUFFIX),
+                        DeviceNames.sourceOf(device + DeviceNames.SPOOL),
                         Epoch.ofBoot(bootOf(event)).text(),
                         event.record(),
                         receipt)

@@ -193,7 +193,7 @@ public final class DepotLeader implements DepotEvents {
         this.distributions = distributions;
         desk = new Desk(context);
         deviceRights = new DeviceRights(context, mapCheck);
-        removedSpools = new RemovedSpools(context, state);
+        removedSpools = new RemovedSpools(context, state, mapCheck);
         router = new Router(context, state, hints, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);

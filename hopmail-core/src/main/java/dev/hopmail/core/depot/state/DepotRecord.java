@@ -258,7 +258,7 @@ public sealed interface DepotRecord {
     @Since(8)
     record ForgetUnknown(String id) implements DepotRecord {}
 
-    /** The host whose spool has last fed that source of the agent has been removed. */
+    /** The host whose spool has last fed that source of the agent has been removed. It is empty if the mark names none. */
     @Tag(166)
     @Since(9)
     record EndSpool(String agent, String source, String host) implements DepotRecord {}

@@ -76,9 +76,11 @@ final class SpooledLetters {
         Resident agent = rules.state.agent(end.agent());
         SourceMark mark = agent == null ? null : agent.sources.get(end.source());
         Feeder last = mark == null ? null : mark.feeder();
-        if (agent != null && mark != null && last != null && last.hosts().contains(end.host())) {
+        boolean due = last == null ? end.host().isEmpty() : last.hosts().contains(end.host());
+        if (agent != null && mark != null && due) {
+            Feeder next = last == null ? Feeder.NONE : last.removed(end.host());
             rules.state.edit(agent);
-            agent.markSource(end.source(), SourceMark.of(mark.current(), mark.tail(), last.removed(end.host())));
+            agent.markSource(end.source(), SourceMark.of(mark.current(), mark.tail(), next));
             if (!agent.mailbox().closed()) {
                 rules.save(
                         agent,

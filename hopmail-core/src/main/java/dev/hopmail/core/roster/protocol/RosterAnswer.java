@@ -123,12 +123,25 @@ public sealed interface RosterAnswer extends Answer {
 
     /** What matches each filter in turn. A long answer covers only the first filters. */
     @Tag(54)
-    record Hosts(List<Found> lists) implements RosterAnswer {}
+    record Hosts(List<Found> lists, @Since(9) List<Long> firstLives) implements RosterAnswer {
+        public Hosts(List<Found> lists) {
+            this(lists, List.of());
+        }
+    }
 
-    /** The hosts that match a filter by their own word, and the one that its device is assigned to, or empty. */
-    record Found(List<String> hosts, String assigned) {
+    /**
+     * The hosts that match a filter by their own word, and the one that its device is assigned to, or empty.
+     *
+     * @param handedOn whether that device may ever have left a host
+     */
+    record Found(
+            List<String> hosts, String assigned, @Since(9) boolean handedOn) {
         public Found {
             hosts = List.copyOf(hosts);
+        }
+
+        public Found(List<String> hosts, String assigned) {
+            this(hosts, assigned, false);
         }
     }
 

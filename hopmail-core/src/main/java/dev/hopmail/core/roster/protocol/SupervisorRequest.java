@@ -10,6 +10,7 @@ import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Right;
+import dev.hopmail.core.source.SpoolLife;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,22 +84,30 @@ public sealed interface SupervisorRequest extends Request {
     @Tag(74)
     record Restart(long boot) implements SupervisorRequest {}
 
-    /** The calling host's labels, devices and release, which replace those that it had. */
+    /** The calling host's labels, devices and release, which replace those that it had, and its {@link SpoolLife}. */
     @Tag(75)
-    record Describe(HostProfile profile, Release release, long after) implements Report {
+    record Describe(
+            HostProfile profile,
+            Release release,
+            long after,
+            @Since(9) long life) implements Report {
         public Describe(HostProfile profile) {
-            this(profile, Release.CURRENT, 0);
+            this(profile, Release.CURRENT, 0, SpoolLife.NONE);
         }
 
         @Override
         public Report following(long count) {
-            return new Describe(profile, release, count);
+            return new Describe(profile, release, count, life);
         }
     }
 
-    /** Answered with {@link RosterAnswer.Hosts}. */
+    /** Answered with {@link RosterAnswer.Hosts}, which also has the first {@link SpoolLife} of each host in {@code spools}. */
     @Tag(76)
-    record FindHosts(List<HostFilter> filters) implements SupervisorRequest {}
+    record FindHosts(List<HostFilter> filters, @Since(9) List<String> spools) implements SupervisorRequest {
+        public FindHosts(List<HostFilter> filters) {
+            this(filters, List.of());
+        }
+    }
 
     /** Answered with {@link RosterAnswer.Version}. */
     @Tag(77)

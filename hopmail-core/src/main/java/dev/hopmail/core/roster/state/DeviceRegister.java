@@ -23,11 +23,13 @@ public final class DeviceRegister {
     /** By folded name, the devices that are spelt in another way. */
     private final Map<String, Set<String>> spellings = new HashMap<>();
 
+    final Handovers handovers = new Handovers();
+
     private boolean opened;
     private long footprint;
 
     long footprint() {
-        return footprint;
+        return footprint + handovers.footprint();
     }
 
     /** Each order brings its own copy of the host's name, and may be for one device. */
@@ -85,8 +87,11 @@ public final class DeviceRegister {
         opened = true;
     }
 
-    void apply(RosterRecord.Assigned assigned) {
+    void apply(RosterRecord.Assigned assigned, boolean notesHandovers) {
         for (String device : assigned.devices()) {
+            if (notesHandovers && !hosts.getOrDefault(device, assigned.host()).equals(assigned.host())) {
+                handovers.add(device);
+            }
             footprint += footprintOf(device, assigned.host()) - footprintOf(device, hostOf(device));
             counts.computeIfPresent(hostOf(device), (_, count) -> count == 1 ? null : count - 1);
             index(device, !assigned.host().isEmpty());
@@ -101,7 +106,7 @@ public final class DeviceRegister {
     }
 
     /** Forgets the devices of the hosts that these entries revoke. */
-    void remove(List<String> revoked) {
+    void remove(List<String> revoked, boolean notesHandovers) {
         Set<String> entries = Set.copyOf(revoked);
         Predicate<String> gone = host -> entries.contains(RosterState.revocationOfHost(host));
         if (!entries.isEmpty() && counts.keySet().removeIf(gone)) {
@@ -109,6 +114,9 @@ public final class DeviceRegister {
                 if (gone.test(host)) {
                     footprint -= footprintOf(device, host);
                     index(device, false);
+                    if (notesHandovers) {
+                        handovers.add(device);
+                    }
                 }
             });
             hosts.values().removeIf(gone);
@@ -119,8 +127,9 @@ public final class DeviceRegister {
         Map<String, List<String>> byHost = new TreeMap<>();
         hosts.forEach((device, host) ->
                 byHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(device));
-        return Stream.concat(
+        Stream<RosterRecord> entries = Stream.concat(
                 byHost.entrySet().stream().map(host -> new RosterRecord.Assigned(host.getKey(), host.getValue())),
-                opened ? Stream.of(new RosterRecord.RegisterOpened()) : Stream.empty());
+                handovers.asRecords());
+        return Stream.concat(entries, opened ? Stream.of(new RosterRecord.RegisterOpened()) : Stream.empty());
     }
 }

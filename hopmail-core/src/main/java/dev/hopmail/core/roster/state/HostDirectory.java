@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.source.SpoolLife;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ public final class HostDirectory {
 
     private final DeviceRegister register;
     private final Map<String, HostProfile> profiles = new TreeMap<>();
+    private final Map<String, Long> firstLives = new TreeMap<>();
     private final NavigableMap<String, Set<String>> byDevice = new TreeMap<>();
     private final Map<String, Set<String>> byLabel = new HashMap<>();
     private final NavigableMap<String, String> regions = new TreeMap<>();
@@ -40,7 +42,29 @@ public final class HostDirectory {
         return profiles.getOrDefault(host, HostProfile.NONE);
     }
 
-    void put(String host, HostProfile profile) {
+    /** The first {@link SpoolLife} that the host has reported. */
+    public long firstLife(String host) {
+        return firstLives.getOrDefault(host, SpoolLife.NONE);
+    }
+
+    void noteLife(String host, long life) {
+        if (life != SpoolLife.NONE) {
+            firstLives.putIfAbsent(host, life);
+        }
+    }
+
+    /** Whether that record would change nothing. */
+    public boolean has(RosterRecord.Described described) {
+        return profile(described.host()).equals(described.profile())
+                && (described.life() == SpoolLife.NONE || firstLives.containsKey(described.host()));
+    }
+
+    void apply(RosterRecord.Described described) {
+        put(described.host(), described.profile());
+        noteLife(described.host(), described.life());
+    }
+
+    private void put(String host, HostProfile profile) {
         HostProfile old = profile(host);
         footprint += footprintOf(profile) - footprintOf(old);
         reindex(byLabel, host, old.labels(), profile.labels());
@@ -49,7 +73,7 @@ public final class HostDirectory {
     }
 
     long footprint() {
-        return footprint;
+        return footprint + (long) Footprint.ITEM * firstLives.size();
     }
 
     /** With a place in an index for each name. */
@@ -73,6 +97,7 @@ public final class HostDirectory {
             List.copyOf(profiles.keySet()).stream()
                     .filter(host -> entries.contains(RosterState.revocationOfHost(host)))
                     .forEach(host -> put(host, HostProfile.NONE));
+            firstLives.keySet().removeIf(host -> entries.contains(RosterState.revocationOfHost(host)));
         }
     }
 
@@ -84,7 +109,8 @@ public final class HostDirectory {
                 lists.size() < filters.size() && names < ANSWER_NAMES;
                 names += lists.getLast().hosts().size()) {
             HostFilter filter = filters.get(lists.size());
-            lists.add(new RosterAnswer.Found(find(filter), hostOf(filter.device())));
+            lists.add(new RosterAnswer.Found(
+                    find(filter), hostOf(filter.device()), register.handovers.mayHave(filter.device())));
         }
         return lists;
     }
@@ -160,6 +186,8 @@ public final class HostDirectory {
     }
 
     Stream<RosterRecord> asRecords() {
-        return profiles.entrySet().stream().map(entry -> new RosterRecord.Described(entry.getKey(), entry.getValue()));
+        return Stream.concat(profiles.keySet().stream(), firstLives.keySet().stream())
+                .distinct()
+                .map(host -> new RosterRecord.Described(host, profile(host), firstLife(host)));
     }
 }

@@ -15,6 +15,7 @@ import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.source.SpoolLife;
 import dev.hopmail.core.store.Footprint;
 import java.util.List;
 
@@ -182,12 +183,23 @@ public sealed interface RosterRecord {
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}
 
+    /** Only a host's first {@link SpoolLife} is kept. */
     @Tag(12)
-    record Described(String host, HostProfile profile) implements RosterRecord {}
+    record Described(
+            String host, HostProfile profile, @Since(9) long life) implements RosterRecord {
+        public Described(String host, HostProfile profile) {
+            this(host, profile, SpoolLife.NONE);
+        }
+    }
 
     /** Gives devices to a host in the register, or takes them off it if the host is empty. */
     @Tag(40)
     record Assigned(String host, List<String> devices) implements RosterRecord {}
+
+    /** In a snapshot, the {@link Handovers}. */
+    @Tag(42)
+    @Since(9)
+    record HandedOn(long[] masks) implements RosterRecord {}
 
     /** The register has its first entries. */
     @Tag(41)

@@ -10,6 +10,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.source.SpoolLife;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -173,13 +174,14 @@ public final class RosterState {
                 locks.noteAdded(edit.hosts(), topology());
                 maps().edit(changesOf(edit));
                 directory.remove(edit.revoked());
-                register.remove(edit.revoked());
+                register.remove(edit.revoked(), knowsSpools());
                 releases.remove(edit.revoked());
             }
-            case RosterRecord.Described described -> directory.put(described.host(), described.profile());
-            case RosterRecord.LevelReached(int level) -> releases.level = Math.max(releases.level, level);
+            case RosterRecord.Described described -> directory.apply(described);
+            case RosterRecord.LevelReached(int level) -> reach(level);
             case RosterRecord.Runs runs -> releases.put(runs);
-            case RosterRecord.Assigned assigned -> register.apply(assigned);
+            case RosterRecord.Assigned assigned -> register.apply(assigned, knowsSpools());
+            case RosterRecord.HandedOn saved -> register.handovers.apply(saved);
             case RosterRecord.RegisterOpened _ -> register.open();
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
@@ -240,6 +242,19 @@ public final class RosterState {
                 builtInTypes = last.builtInTypes();
                 previousBundle = last.previousBundle();
             }
+        }
+    }
+
+    public boolean knowsSpools() {
+        return Feature.KNOWN_SPOOLS.existsAt(releases.level);
+    }
+
+    private void reach(int level) {
+        boolean upgraded = founded() && releases.level > 0 && !knowsSpools();
+        releases.level = Math.max(releases.level, level);
+        if (upgraded && knowsSpools()) {
+            // Nobody has counted their spools' lives so far.
+            map().hosts().forEach(host -> directory.noteLife(host.name(), SpoolLife.DOUBTED));
         }
     }
 

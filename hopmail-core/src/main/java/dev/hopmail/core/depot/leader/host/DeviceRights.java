@@ -17,7 +17,9 @@ import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.source.SpoolLife;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,12 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a host send under a device's name only if the device register gives it that device. Otherwise any host could raise
  * the device's position, and its true events would never act. The roster is asked once, and again when the map shows that the
- * host has lost a device.
+ * host has lost a device. Its answer also says whether an earlier spool may have lost an agent's first events.
  */
 public final class DeviceRights {
     private static final long DENIAL_NANOS = 1_000_000_000;
@@ -43,9 +44,25 @@ public final class DeviceRights {
     private record Claim(String host, String device) {}
 
     /** {@code rewired} is the host's mark in the map from before the roster was asked. */
-    private record Finding(String assigned, long rewired, long nanos) {}
+    private record Finding(String assigned, boolean handedOn, long firstLife, long rewired, long nanos) {
+        /** Whether no spool but one of that life can have had events of the device. */
+        boolean vouchesFor(long life) {
+            return !handedOn && (firstLife == SpoolLife.NONE || firstLife == life);
+        }
+    }
 
-    private record Waiting(Claim claim, long bytes, long sinceNanos, Consumer<ServerAnswer.@Nullable Refused> then) {}
+    /**
+     * @param granted whether its caller needs no place in the register
+     * @param opens whether it has the notice with which a spool's queue begins
+     */
+    private record Waiting(
+            Claim claim,
+            boolean granted,
+            boolean opens,
+            long bytes,
+            long sinceNanos,
+            Consumer<Finding> pass,
+            Consumer<ServerAnswer.Refused> refuse) {}
 
     private final GroupContext<?> context;
     private final MapCheck roster;
@@ -66,39 +83,40 @@ public final class DeviceRights {
                 || DeviceNames.deviceOf(ingest.source()).isEmpty()) {
             route.accept(envelope);
             return;
-        } else if (!SourceChecks.needsRegister(caller, ingest.source(), context.topology())) {
-            Body granted = new Body.Query(
-                    ticket, ingest.as(ingest.source(), ingest.declaration().byStandby(true)));
-            route.accept(
-                    context.env().levels().has(Feature.KNOWN_SPOOLS)
-                            ? new Envelope(
-                                    envelope.to(),
-                                    envelope.seek(),
-                                    envelope.via(),
-                                    envelope.legs(),
-                                    envelope.forwards(),
-                                    envelope.missed(),
-                                    granted)
-                            : envelope);
+        }
+        boolean granted = !SourceChecks.needsRegister(caller, ingest.source(), context.topology());
+        boolean knowsSpools = context.env().levels().has(Feature.KNOWN_SPOOLS);
+        Declaration declared = granted ? ingest.declaration().byStandby(true) : ingest.declaration();
+        boolean opens = knowsSpools && declared.onlyAfterJump();
+        Consumer<Declaration> pass = said -> route.accept(
+                knowsSpools && (granted || opens)
+                        ? withBody(envelope, new Body.Query(ticket, ingest.as(ingest.source(), said)))
+                        : envelope);
+        if (granted && !opens) {
+            pass.accept(declared);
             return;
         }
-        check(caller.name(), DeviceNames.deviceOf(ingest.source()), ingest.bytes(), refusal -> {
-            if (refusal == null) {
-                route.accept(envelope);
-            } else {
-                desk.refuse(ticket, refusal.problem(), refusal.detail());
-            }
-        });
+        check(new Waiting(
+                new Claim(caller.name(), DeviceNames.deviceOf(ingest.source())),
+                granted,
+                opens,
+                CALL_BYTES + ingest.bytes(),
+                context.env().nanos(),
+                finding -> pass.accept(
+                        finding.vouchesFor(declared.life()) ? declared : declared.inLife(SpoolLife.DOUBTED)),
+                refusal -> desk.refuse(ticket, refusal.problem(), refusal.detail())));
     }
 
-    /** Gives {@code then} null or a refusal, now or on a later tick. {@code bytes} is the memory that it holds meanwhile. */
-    private void check(String host, String device, long bytes, Consumer<ServerAnswer.@Nullable Refused> then) {
-        Waiting call = new Waiting(
-                new Claim(host, device), CALL_BYTES + bytes, context.env().nanos(), then);
+    private static Envelope withBody(Envelope old, Body body) {
+        return new Envelope(old.to(), old.seek(), old.via(), old.legs(), old.forwards(), old.missed(), body);
+    }
+
+    /** Passes it or refuses it, now or on a later tick. */
+    private void check(Waiting call) {
         if (decide(call)) {
             return;
         } else if (waitingBytes > MOST_WAITING_BYTES) {
-            then.accept(unanswered(device));
+            call.refuse().accept(unanswered(call.claim().device()));
             return;
         }
         waiting.add(call);
@@ -109,16 +127,23 @@ public final class DeviceRights {
     private boolean decide(Waiting call) {
         Claim claim = call.claim();
         Finding finding = known.get(claim);
-        if (finding == null || finding.rewired() != rewiredOf(claim.host())) {
+        if (finding == null || finding.rewired() != rewiredOf(claim.host()) || mayBeOutdated(finding, call)) {
             return false;
-        } else if (finding.assigned().equals(claim.host())) {
-            call.then().accept(null);
+        } else if (call.granted() || finding.assigned().equals(claim.host())) {
+            call.pass().accept(finding);
         } else if (call.sinceNanos() - finding.nanos() < DENIAL_NANOS) {
-            call.then().accept(denial(claim, finding.assigned()));
+            call.refuse().accept(denial(claim, finding.assigned()));
         } else {
             return false;
         }
         return true;
+    }
+
+    /** The map shows neither that a host has reported its first life, nor that a standby's device has moved. */
+    private static boolean mayBeOutdated(Finding finding, Waiting call) {
+        return call.opens()
+                && (call.granted() || finding.firstLife() == SpoolLife.NONE)
+                && finding.nanos() < call.sinceNanos();
     }
 
     private long rewiredOf(String name) {
@@ -137,7 +162,7 @@ public final class DeviceRights {
                 waitingBytes -= call.bytes();
             } else if (context.env().nanos() - call.sinceNanos() > PATIENCE_NANOS) {
                 waitingBytes -= call.bytes();
-                call.then().accept(unanswered(call.claim().device()));
+                call.refuse().accept(unanswered(call.claim().device()));
             } else {
                 waiting.add(call);
             }
@@ -162,16 +187,29 @@ public final class DeviceRights {
         List<HostFilter> filters = claims.stream()
                 .map(claim -> HostFilter.all().withDevice(claim.device()))
                 .toList();
-        var _ = roster.askRoster(new SupervisorRequest.FindHosts(filters)).whenComplete((answer, _) -> {
-            asking &= askedNanos != now;
-            if (answer instanceof RosterAnswer.Hosts(List<RosterAnswer.Found> lists)) {
-                for (int i = 0; i < lists.size(); i++) {
-                    Claim claim = claims.get(i);
-                    note(claim, new Finding(lists.get(i).assigned(), marks.getOrDefault(claim.host(), -1L), now));
-                }
-                tick();
-            }
-        });
+        List<String> spools = context.env().levels().has(Feature.KNOWN_SPOOLS)
+                ? claims.stream().map(Claim::host).toList()
+                : List.of();
+        var _ = roster.askRoster(new SupervisorRequest.FindHosts(filters, spools))
+                .whenComplete((answer, _) -> {
+                    asking &= askedNanos != now;
+                    if (answer instanceof RosterAnswer.Hosts(List<RosterAnswer.Found> lists, List<Long> lives)) {
+                        for (int i = 0; i < lists.size(); i++) {
+                            Claim claim = claims.get(i);
+                            RosterAnswer.Found found = lists.get(i);
+                            long life = i < lives.size() ? lives.get(i) : SpoolLife.NONE;
+                            note(
+                                    claim,
+                                    new Finding(
+                                            found.assigned(),
+                                            found.handedOn(),
+                                            life,
+                                            marks.getOrDefault(claim.host(), -1L),
+                                            now));
+                        }
+                        tick();
+                    }
+                });
     }
 
     private void note(Claim claim, Finding finding) {
