@@ -35,9 +35,9 @@ public interface Members {
     /** Whether the server cannot write its log, so that a member started now would do nothing. */
     boolean diskFails();
 
-    /** False while its code for leading a busy depot is known not to be compiled yet. That is worth no more than a tie. */
-    default boolean warm() {
-        return true;
+    /** Whether the server rehearses leading. It is busier than usual meanwhile, and a better leader afterwards. */
+    default boolean rehearsing() {
+        return false;
     }
 
     /** Asks a running member for its log's status. The answer may come on any thread, or never. */

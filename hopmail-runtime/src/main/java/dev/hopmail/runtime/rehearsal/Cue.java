@@ -6,7 +6,7 @@ import java.util.Map;
 /** When a server rehearses, and when it stops. */
 final class Cue {
     /** A leader's code is compiled once it has committed so many turns, however slowly. */
-    static final long WARMING_TURNS = 200_000;
+    static final long WARMING_TURNS = 100_000;
 
     static final long STARTING_HEAP_BYTES = 768 << 20;
     static final long LEAST_HEAP_BYTES = 384 << 20;
@@ -14,6 +14,10 @@ final class Cue {
     static final long MOST_STALL_NANOS = 10_000_000;
 
     static final long CALM_NANOS = 3_000_000_000L;
+    static final long LONGEST_DRAIN_NANOS = 30_000_000_000L;
+    /** A backlog takes about twice as long to work off as it took to build up. */
+    private static final int DRAIN_TO_OUTAGE = 3;
+
     static final long FIRST_REST_NANOS = 2_000_000_000L;
     private static final long LONGEST_REST_NANOS = 600_000_000_000L;
 
@@ -28,15 +32,16 @@ final class Cue {
 
     private final int busyTurnsPerSecond;
     private Sight last;
+    private long settledNanos;
     private long turnsLed;
-    private boolean busy;
     private long dueNanos;
     private long restNanos = FIRST_REST_NANOS;
 
-    Cue(int busyTurnsPerSecond, Sight first) {
+    Cue(int busyTurnsPerSecond, long startedNanos) {
         this.busyTurnsPerSecond = busyTurnsPerSecond;
-        last = first;
-        dueNanos = first.nanos() + CALM_NANOS;
+        last = new Sight(startedNanos, Map.of(), false, 0, 0);
+        settledNanos = startedNanos;
+        dueNanos = startedNanos;
     }
 
     /** Takes a look from between rehearsals, and says whether one should begin. */
@@ -49,12 +54,17 @@ final class Cue {
             turnsLed += duty.leads() && before.leads() ? turns : 0;
             most = Math.max(most, turns);
         }
-        busy = most * 1e9 >= (double) busyTurnsPerSecond * Math.max(1, now.nanos() - last.nanos());
-        last = now;
+        boolean busy = most * 1e9 >= (double) busyTurnsPerSecond * Math.max(1, now.nanos() - last.nanos());
         if (!busy || !objection(now).isEmpty() || now.freeHeapBytes() < STARTING_HEAP_BYTES) {
             putOff(now.nanos() + CALM_NANOS);
         }
-        return !warmedByLeading() && now.nanos() - dueNanos >= 0;
+        // A cluster that has just been founded has no backlog.
+        if (now.settled() && !last.settled() && now.depots().values().stream().anyMatch(duty -> duty.turns() > 0)) {
+            putOff(now.nanos() + Math.min(DRAIN_TO_OUTAGE * (now.nanos() - settledNanos), LONGEST_DRAIN_NANOS));
+        }
+        settledNanos = now.settled() ? now.nanos() : settledNanos;
+        last = now;
+        return !warm() && now.nanos() - dueNanos >= 0;
     }
 
     private void putOff(long until) {
@@ -74,17 +84,19 @@ final class Cue {
     }
 
     /** A rehearsal may itself be what the server cannot bear, so each that stops doubles the wait for the next. */
-    void gaveWay(long nanos) {
+    void gaveWay(long nanos, long turns) {
+        turnsLed += turns;
+        settledNanos = nanos;
         putOff(nanos + restNanos);
         restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
     }
 
-    boolean warmedByLeading() {
-        return turnsLed >= WARMING_TURNS;
+    void rehearsed() {
+        turnsLed = WARMING_TURNS;
     }
 
-    /** Whether one of its depots was busy at the last look. */
-    boolean busy() {
-        return busy;
+    /** That lasts as long as the process. */
+    boolean warm() {
+        return turnsLed >= WARMING_TURNS;
     }
 }

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 final class Rehearsal {
     private static final long STEP_NANOS = 10_000_000;
     private static final int STEPS_IN_A_LAP = 40;
-    private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(5);
 
     private final Sandbox sandbox = new Sandbox();
     private final PrivateCluster cluster;
@@ -28,7 +27,7 @@ final class Rehearsal {
     private volatile boolean stopping;
     private volatile boolean finished;
 
-    /** It begins at once. A scene lasts for that many turns, and for as long as its event takes. */
+    /** It begins at once, and has six scenes. */
     Rehearsal(PrivateCluster.Model model, int turnsInAScene) {
         this.cluster = new PrivateCluster(model, sandbox);
         this.turnsInAScene = turnsInAScene;
@@ -56,8 +55,8 @@ final class Rehearsal {
             cluster.startServers();
             IntStream.range(0, PrivateCluster.HOSTS).forEach(this::startHost);
             populate(cluster.connect());
-            scene(2);
-            scene(2);
+            scene(2, Counter.HOPS_BETWEEN_DEPOTS);
+            scene(2, Counter.EFFECTS_CONFIRMED);
 
             // One host's agents stay in their depot, and a whole district's must leave theirs.
             List<Integer> lost = IntStream.range(0, PrivateCluster.HOSTS)
@@ -65,13 +64,13 @@ final class Rehearsal {
                     .boxed()
                     .toList();
             lost.forEach(host -> cluster.kill(PrivateCluster.host(host)));
-            scene(6);
+            scene(5, Counter.AGENTS_RECOVERED);
             lost.forEach(this::startHost);
-            scene(5);
-            scene(2);
+            scene(3, Counter.LANES_FORGOTTEN);
+            scene(2, Counter.POINTERS_EXPIRED);
 
             cluster.kill(PrivateCluster.server(0));
-            scene(3);
+            scene(3, Counter.MESSAGES_RESENT);
         }
 
         private void startHost(int host) {
@@ -95,9 +94,10 @@ final class Rehearsal {
             senders.add(client.sender(PrivateCluster.CLIENT + "/two"));
         }
 
-        private void scene(int leastLaps) {
+        /** It lasts until it has had its laps and its turns, and that has been counted at all. */
+        private void scene(int leastLaps, Counter awaited) {
             long until = count(Counter.TURNS) + turnsInAScene;
-            for (int lap = 0; lap < leastLaps || count(Counter.TURNS) < until; lap++) {
+            for (int lap = 0; lap < leastLaps || count(Counter.TURNS) < until || count(awaited) == 0; lap++) {
                 lap();
             }
         }
@@ -143,11 +143,15 @@ final class Rehearsal {
         return sandbox;
     }
 
-    /** Stops it if it runs, and says whether all its threads ended within seconds. */
-    boolean end() throws InterruptedException {
+    /** Does not wait. */
+    void stop() {
         stopping = true;
         LockSupport.unpark(thread);
-        long deadline = System.nanoTime() + CLOSING_PATIENCE.toNanos();
+    }
+
+    /** Says whether all its threads have ended. */
+    boolean awaitEnd(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
         while (!sandbox.threads().isEmpty() && System.nanoTime() - deadline < 0) {
             Thread.sleep(20);
         }

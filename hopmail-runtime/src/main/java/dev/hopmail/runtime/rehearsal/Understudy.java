@@ -8,9 +8,11 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.OpenFiles;
 import dev.hopmail.runtime.server.RunningMembers;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,15 +27,22 @@ public final class Understudy {
     private static final Duration IDLE_LOOK = Duration.ofSeconds(1);
     private static final Duration CLOSE_LOOK = Duration.ofMillis(50);
     private static final long ANSWER_MILLIS = 500;
-    private static final Duration LONGEST = Duration.ofMinutes(1);
+    private static final int MOST_LOOKS = 1_000;
+    private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(30);
     private static final int TURNS_IN_A_SCENE = 20_000;
-    /** A rehearsal opens about 500. */
+    /** A rehearsal opens about 350. */
     private static final int LEAST_OPEN_FILES = 4_096;
 
     private final Supplier<RunningMembers> members;
     private final Network network;
     private final Tuning tuning;
     private final String server;
+    private final long startedNanos = System.nanoTime()
+            - TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getRuntimeMXBean().getUptime());
+    /** All of the heap but young objects, since the next collection frees nearly all of those. */
+    private final List<MemoryPoolMXBean> lasting = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+            .toList();
 
     private Understudy(Supplier<RunningMembers> members, Network network, Tuning tuning) {
         this.members = members;
@@ -46,7 +55,7 @@ public final class Understudy {
     public static void standBy(Supplier<RunningMembers> members, Network network, Tuning tuning) {
         Runtime jvm = Runtime.getRuntime();
         if (tuning.rehearsalTurns() > 0 && jvm.maxMemory() > Cue.STARTING_HEAP_BYTES && jvm.availableProcessors() > 1) {
-            Thread.ofPlatform().name("understudy").daemon().start(new Understudy(members, network, tuning)::run);
+            Thread.ofPlatform().name("understudy").daemon().start(() -> new Understudy(members, network, tuning).run());
         }
     }
 
@@ -55,27 +64,18 @@ public final class Understudy {
             watch();
         } catch (InterruptedException | RuntimeException | Error e) {
             LOG.warn("{} rehearses no more, and serves as before", server, e);
-        } finally {
-            members.get().noteWarm(true);
         }
     }
 
     private void watch() throws InterruptedException {
-        Cue cue = null;
-        while (cue == null || !cue.warmedByLeading()) {
+        Cue cue = new Cue(tuning.rehearsalTurns(), startedNanos);
+        while (!cue.warm()) {
             Thread.sleep(IDLE_LOOK);
-            if (!hasFreeServers(members.get().topology())) {
-                continue;
-            }
-            Cue.Sight sight = look();
-            cue = cue == null ? new Cue(tuning.rehearsalTurns(), sight) : cue;
-            boolean begins = cue.begins(sight);
-            members.get().noteWarm(!cue.busy());
-            if (begins) {
-                if (OpenFiles.LIMIT < LEAST_OPEN_FILES || rehearse()) {
+            if (hasFreeServers(members.get().topology()) && cue.begins(look())) {
+                if (OpenFiles.LIMIT < LEAST_OPEN_FILES) {
                     return;
                 }
-                cue.gaveWay(System.nanoTime());
+                rehearse(cue);
             }
         }
     }
@@ -86,8 +86,7 @@ public final class Understudy {
                 && topology.map().servers().size() > topology.depots().size();
     }
 
-    /** False if it gave way. */
-    private boolean rehearse() throws InterruptedException {
+    private void rehearse(Cue cue) throws InterruptedException {
         LOG.info("{} begins to rehearse leading, since it follows a busy depot", server);
         long began = System.nanoTime();
         long compiledMillis = compilerMillis();
@@ -95,39 +94,50 @@ public final class Understudy {
                 new PrivateCluster.Model(
                         network.hooks(), tuning, network.levels().current()),
                 TURNS_IN_A_SCENE);
-        String objection = "";
-        boolean ended;
-        long lasted;
-        try {
-            while (rehearsal.running() && objection.isEmpty() && System.nanoTime() - began < LONGEST.toNanos()) {
-                Thread.sleep(CLOSE_LOOK);
-                var _ = rehearsal.sandbox().cpuTime();
-                objection = Cue.objection(look());
-            }
-        } finally {
-            lasted = System.nanoTime() - began;
-            ended = rehearsal.end();
-        }
-        String cost = "%.1f s, %d turns, %.1f s of CPU and %.1f s of compiling"
+        String objection = attend(rehearsal);
+        long turns = rehearsal.count(Counter.TURNS);
+        String cost = "%.1f s, %d turns, %.1f s of CPU, and %.1f s in the compilers"
                 .formatted(
-                        lasted / 1e9,
-                        rehearsal.count(Counter.TURNS),
+                        (System.nanoTime() - began) / 1e9,
+                        turns,
                         rehearsal.sandbox().cpuTime().toMillis() / 1e3,
                         (compilerMillis() - compiledMillis) / 1e3);
+        boolean ended = rehearsal.awaitEnd(CLOSING_PATIENCE);
         Throwable failure = rehearsal.sandbox().failure();
         if (failure != null || !ended) {
             throw new IllegalStateException(
-                    "its rehearsal "
-                            + (ended
-                                    ? "failed"
-                                    : "did not end " + rehearsal.sandbox().threads()) + " after " + cost,
+                    "its rehearsal failed after " + cost + ", leaving "
+                            + rehearsal.sandbox().threads(),
                     failure);
-        } else if (objection.isEmpty() || rehearsal.finished()) {
+        } else if (rehearsal.finished()) {
             LOG.info("{} has rehearsed leading: {}", server, cost);
-            return true;
+            cue.rehearsed();
+        } else {
+            LOG.info("{} stops rehearsing, since {}: {}", server, objection, cost);
+            cue.gaveWay(System.nanoTime(), turns);
         }
-        LOG.info("{} stops rehearsing, since {}: {}", server, objection, cost);
-        return false;
+    }
+
+    /** Stays until it is over, or stops it and says why. */
+    private String attend(Rehearsal rehearsal) throws InterruptedException {
+        RunningMembers running = members.get();
+        running.noteRehearsing(true);
+        try {
+            for (int looks = 0; looks < MOST_LOOKS; looks++) {
+                Thread.sleep(CLOSE_LOOK);
+                String objection = Cue.objection(look());
+                if (!objection.isEmpty() || !rehearsal.running()) {
+                    return objection;
+                } else if (looks % 5 == 0) {
+                    // Some of its threads end early.
+                    var _ = rehearsal.sandbox().cpuTime();
+                }
+            }
+            return "it has taken too long";
+        } finally {
+            rehearsal.stop();
+            running.noteRehearsing(false);
+        }
     }
 
     private static long compilerMillis() {
@@ -156,13 +166,8 @@ public final class Understudy {
         return new Cue.Sight(System.nanoTime(), depots, settled, running.stallNanos(), freeHeapBytes());
     }
 
-    /** Young objects do not count, since the next collection frees nearly all of them. */
-    private static long freeHeapBytes() {
+    private long freeHeapBytes() {
         return Runtime.getRuntime().maxMemory()
-                - ManagementFactory.getMemoryPoolMXBeans().stream()
-                        .filter(pool -> pool.getType() == MemoryType.HEAP
-                                && !pool.getName().contains("Eden"))
-                        .mapToLong(pool -> pool.getUsage().getUsed())
-                        .sum();
+                - lasting.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     }
 }

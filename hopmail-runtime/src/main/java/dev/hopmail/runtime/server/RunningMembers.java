@@ -51,7 +51,7 @@ public final class RunningMembers implements Members {
     private @Nullable FoundingMarkFiles marks;
     private volatile @Nullable Topology topology;
     private volatile long stallNanos;
-    private volatile boolean warm = true;
+    private volatile boolean rehearsing;
     private @Nullable List<String> revoked;
     private Consumer<SpillDamage> onDamage = Halt::because;
 
@@ -200,13 +200,13 @@ public final class RunningMembers implements Members {
     }
 
     /** On any thread. */
-    public void noteWarm(boolean now) {
-        warm = now;
+    public void noteRehearsing(boolean now) {
+        rehearsing = now;
     }
 
     @Override
-    public boolean warm() {
-        return warm;
+    public boolean rehearsing() {
+        return rehearsing;
     }
 
     @Override
