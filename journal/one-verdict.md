@@ -36,7 +36,7 @@ But an attempt can then wait for many seconds in a connector's queue, and only a
 So many agents get no more from a device than one does. Each attempt is followed by two commits and a round trip to the host, which took 7 to 11 ms here. That costs a serial device a sixth of its rate.
 A gateway that works in parallel loses most, and should be given a device's name for each thing that it operates.
 
-An attempt that never ends now holds up other agents too, until their deadlines. Their outcomes name its agent. That includes a shared device, while the host of a staying agent is down with an attempt under way.
+An attempt that never ends now holds up other agents too, until their deadlines. Their outcomes name its agent. One whose host is down [is given up](bugs/commands/parked-attempt-blocks-shared-device.md).
 
 ## An old command needs the roster's word
 
@@ -49,7 +49,6 @@ A refusal is a third. It is true, it frees the device's line, and a new command 
 
 ## What is left
 
-- A moving host's new depot waits 10 s for its agents. One that lands later may find that another's attempt has passed its own.
 - Turns are by host. A command for a device's former host that starts or is retried after the device has moved takes no turns with those at its new host.
 - Behind a shared connector, agents of different districts do not take turns. That needs one group to hold a lock for the fleet.
 - An agent that is rescued to another depot keeps its device for 10 s, in which its outcome normally comes back. A new leader forgets that.

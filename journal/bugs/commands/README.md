@@ -5,6 +5,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - ["Go to B", then "open the breaker and come back", opened A's](command-then-home-acts-at-home.md)
 - [A 204 with a length was unknown](webhook-204-with-length.md)
 - [A 205 with no length was unknown](webhook-205-without-length.md)
+- [A command passed the attempt of an agent that was late to follow its host](late-agent-loses-its-turn-at-a-device.md)
 - [A Modbus command that waited for the line expired 20 s late](modbus-queue-expires-late.md)
 - [A busy host was called safe by an old map](old-map-calls-busy-host-safe.md)
 - [A change of leader during a drain cut commands short](drain-cuts-command-at-new-leader.md)
@@ -112,6 +113,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [An agent that polled two meters never hopped](polling-starves-hop.md)
 - [An agent that stayed and commanded in one turn worked a drained host's device](late-stayer-acts-on-drained-host.md)
 - [An answer with a length and chunks read 3 for 230](webhook-answer-framing.md)
+- [An attempt at a dead host blocked a shared device](parked-attempt-blocks-shared-device.md)
 - [An outcome's command acted at the host being left](k3-outcome-acts-at-old-host.md)
 - [An unknown outcome missed another spelling](unknown-outcome-misses-another-spelling.md)
 - [An unknown outcome was hidden behind fifty waiting commands](unknown-effect-hidden-past-fifty.md)

@@ -37,6 +37,6 @@ public sealed interface PollFrame extends Frame {
             List<Attempt> underWay)
             implements PollFrame {}
 
-    /** A command that has been released to that host, and has no outcome yet. Its device's name is folded. */
+    /** A command that has been released, and has no outcome yet. Its host is empty behind a shared connector, and its device's name is folded. */
     record Attempt(String agent, String host, String device) {}
 }

@@ -3,8 +3,8 @@ package dev.hopmail.sim.scenario;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +21,7 @@ import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -30,6 +31,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command waits anywhere with a verdict that has gone stale. */
 class OneVerdictTest extends HeldGrid {
@@ -92,37 +95,157 @@ class OneVerdictTest extends HeldGrid {
         assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
     }
 
-    /** Moves the host while the crew has an attempt under way and others wait. The crew's large state is held up for so long. */
-    private void moveHostAheadOfCrew(int seconds) {
+    private void growCrew() {
         order(turn -> turn.map(StateMap.of("notes", String.class, String.class)).put("all", "x".repeat(300_000)));
-        waitInConnector();
-        IntStream.range(0, 20).forEach(i -> createAndTell("other-" + i, turn -> turn.effect(operate("tie", "close"))));
-        int heir = depotOf(farHost());
-        Runnable mend = drop(frame -> frame instanceof ParcelFrame.Piece piece && piece.cost() > 50_000);
-
-        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), heir)));
-        grid.runSeconds(seconds);
-        mend.run();
-        grid.runSeconds(15);
-        assertThat(grid.inspect().location().depot()).isEqualTo(heir);
     }
 
-    @Test
-    void itWaitsThoughItReachesItsHostsNewDepotFirst() {
-        moveHostAheadOfCrew(3);
+    /** Until the returned action is run, the grown crew cannot land. Small agents can. */
+    private Runnable holdUpCrew() {
+        return drop(frame -> frame instanceof ParcelFrame.Piece piece && piece.cost() > 50_000);
+    }
+
+    private void moveHostTo(int depot) {
+        change(new RosterRequest.MoveHosts(List.of("host-1"), depot));
+    }
+
+    private void queueOthers() {
+        growCrew();
+        waitInConnector();
+        IntStream.range(0, 20).forEach(i -> createAndTell("other-" + i, turn -> turn.effect(operate("tie", "close"))));
+    }
+
+    private void assertOthersFollowTheAnswer(int depot) {
+        grid.runSeconds(15);
+        assertThat(grid.inspect().location().depot()).isEqualTo(depot);
         assertThat(grid.attempts).hasSize(1);
 
         answer.complete(new Connector.Result(true, ""));
         grid.runSeconds(5);
 
         assertThat(grid.statuses()).hasSize(21).containsOnly(CONFIRMED);
+        assertThat(grid.await(grid.client.topology()).movingHosts()).isEmpty();
     }
 
-    @KnownIssue
-    void itWaitsHoweverLateTheOtherAgentLands() {
-        moveHostAheadOfCrew(15);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 15})
+    void itWaitsHoweverLateTheOtherAgentFollowsItsHost(int seconds) {
+        queueOthers();
+        int heir = depotOf(farHost());
+        Runnable mend = holdUpCrew();
 
-        rightBehaviour(() -> assertThat(grid.attempts).hasSize(1));
+        moveHostTo(heir);
+        grid.runSeconds(seconds);
+        mend.run();
+
+        assertOthersFollowTheAnswer(heir);
+    }
+
+    @Test
+    void itWaitsThoughTheHostIsMovedBackMeanwhile() {
+        queueOthers();
+        int first = depotOf("host-1");
+        Runnable mend = holdUpCrew();
+
+        moveHostTo(depotOf(farHost()));
+        grid.runSeconds(2);
+        moveHostTo(first);
+        grid.runSeconds(15);
+        mend.run();
+
+        assertOthersFollowTheAnswer(first);
+    }
+
+    @Test
+    void aHostsMoveDelaysNoCommandAtADeviceThatHasNoAttempt() {
+        growCrew();
+        waitInConnector();
+        createAndTell("other", _ -> {});
+        var _ = holdUpCrew();
+        moveHostTo(depotOf(farHost()));
+        grid.runSeconds(2);
+
+        int raise = grid.script(turn -> turn.effect(operate("tap", "raise")));
+        grid.await(grid.client.sender("ops/later").send("other", raise));
+        grid.runSeconds(0.2);
+
+        assertThat(grid.operated).containsExactly("raise@host-1");
+    }
+
+    /** A staying agent's attempt at a shared device, whose host is then cut off until the returned action is run. */
+    private Runnable loseHostDuring(Effect command) {
+        grid.shared = true;
+        grid.nextAttempt = _ -> answer;
+        order(turn -> {
+            turn.stay();
+            turn.effect(command);
+        });
+        List<SimMachine> servers =
+                grid.cluster.servers().stream().map(SimServer::machine).toList();
+        return grid.cluster
+                .network()
+                .partition(List.of(grid.cluster.host("host-1").machine()), servers, true);
+    }
+
+    private void closeSharedTieFromNeighbour() {
+        String neighbour = grid.cluster.topology().district(depotOf("host-1")).stream()
+                .map(ClusterMap.Host::name)
+                .filter(host -> !host.equals("host-1"))
+                .findFirst()
+                .orElseThrow();
+        grid.await(grid.client.create("other", "Crew", neighbour, null));
+        int close = grid.script(
+                turn -> turn.effect(Effect.of(GATEWAY, "tie", "close").withoutDeadline()));
+        grid.await(grid.client.sender("ops/other").send("other", close));
+    }
+
+    private void assertRefusedForAnUnknownOutcome() {
+        assertThat(grid.attempts).hasSize(1);
+        assertThat(grid.outcomes).singleElement().satisfies(end -> {
+            assertThat(end.status()).isEqualTo(REFUSED);
+            assertThat(end.detail()).contains("the unknown outcome of");
+        });
+    }
+
+    @Test
+    void anAttemptAtALostHostEndsUnknownOnceItIsLateAndInAnothersWay() {
+        var _ = loseHostDuring(Effect.of(GATEWAY, "tie", "open").within(Duration.ofSeconds(20)));
+        closeSharedTieFromNeighbour();
+        grid.runSeconds(15);
+        assertThat(grid.outcomes).isEmpty();
+
+        grid.runSeconds(5);
+        assertRefusedForAnUnknownOutcome();
+
+        resolveAsActed();
+        int close = grid.script(
+                turn -> turn.effect(Effect.of(GATEWAY, "tie", "close").withoutDeadline()));
+        grid.await(grid.client.sender("ops/again").send("other", close));
+        grid.runSeconds(1);
+        assertThat(grid.statuses()).containsExactly(REFUSED, CONFIRMED);
+    }
+
+    @Test
+    void oneWithoutADeadlineHasAMinute() {
+        var _ = loseHostDuring(Effect.of(GATEWAY, "tie", "open").withoutDeadline());
+        closeSharedTieFromNeighbour();
+        grid.runSeconds(55);
+        assertThat(grid.outcomes).isEmpty();
+
+        grid.runSeconds(10);
+
+        assertRefusedForAnUnknownOutcome();
+    }
+
+    @Test
+    void oneThatIsInNobodysWayKeepsItsTrueOutcome() {
+        Runnable mend = loseHostDuring(Effect.of(GATEWAY, "tie", "open").within(Duration.ofSeconds(5)));
+        answer.complete(new Connector.Result(true, ""));
+        grid.runSeconds(70);
+
+        mend.run();
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
     @Test

@@ -18,6 +18,7 @@ import dev.hopmail.core.depot.leader.admission.HeldTurns;
 import dev.hopmail.core.depot.leader.admission.LargeRoom;
 import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.admission.WindDown;
+import dev.hopmail.core.depot.leader.effect.ArrivingHosts;
 import dev.hopmail.core.depot.leader.effect.BookCheck;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.effect.OffLimits;
@@ -216,7 +217,8 @@ public final class DepotLeader implements DepotEvents {
         canaries = new CanaryWatch(context, state, uplinks);
         departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
         workReports = new WorkReports(context, hosts);
-        joiningHosts = new JoiningHosts(context, uplinks, hosts);
+        ArrivingHosts arriving = new ArrivingHosts(context, state);
+        joiningHosts = new JoiningHosts(context, uplinks, hosts, arriving);
         leavingHosts = new LeavingHosts(context, state, uplinks, hosts, departures, shipper);
         rescue = new Rescue(context, state, uplinks, hosts, departures, shipper, joiningHosts);
         openAttempts = new OpenAttempts(context, state, hosts);
@@ -224,7 +226,7 @@ public final class DepotLeader implements DepotEvents {
         bookCheck = new BookCheck(context, state.holds, this::wake);
         OffLimits offLimits = new OffLimits(context, state, unknownOutcomes::mayHaveMoved);
         effects = new EffectDispatcher(
-                context, state, departures::goBack, openAttempts, offLimits, bookCheck, uplinks, this::wake);
+                context, state, departures::goBack, openAttempts, offLimits, bookCheck, arriving, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         clientRequests = new ClientRequests(context, router, desk, departures, memory, copies, mapCheck, recalls);
         heldCommands = new HeldCommands(context.env(), state.outbound);

@@ -3,10 +3,12 @@ package dev.hopmail.core.roster.protocol;
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What depots' leaders say to each other and to the roster about hosts that change district. Those about a move are repeated until the map
@@ -27,6 +29,7 @@ public sealed interface DistrictFrame extends Frame {
      * @param emptied all the host's agents have landed, too
      * @param holds those that cover the host, which the new depot commits before it serves it
      * @param unknown likewise, the unknown outcomes at its devices and behind shared connectors
+     * @param attempts those under way at the host, of the agents that it still answers for. Null below level 9
      */
     @Tag(192)
     record Ceded(
@@ -34,7 +37,8 @@ public sealed interface DistrictFrame extends Frame {
             long version,
             boolean emptied,
             @Since(8) List<Hold> holds,
-            @Since(8) List<UnknownOutcome> unknown)
+            @Since(8) List<UnknownOutcome> unknown,
+            @Since(9) @Nullable List<PollFrame.Attempt> attempts)
             implements DistrictFrame, Control {}
 
     /** From the new depot to the roster: the move may end. */

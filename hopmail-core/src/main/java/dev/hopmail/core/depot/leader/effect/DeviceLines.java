@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one attempt at a device be under way at a time, across this depot's agents, first come first served. A second would
@@ -24,14 +23,14 @@ final class DeviceLines {
     private static final long DEPARTED_NANOS = 10_000_000_000L;
 
     /** Its name is folded, and its host is empty behind a shared connector. */
-    private record Device(String host, String name) {
+    record Device(String host, String name) {
         static Device of(Resident agent, Effects.Pending effect) {
             return new Device(
                     Binding.hostOf(agent, effect), HoldScope.fold(effect.act().device()));
         }
     }
 
-    private record Command(String agent, long number) {}
+    record Command(String agent, long number) {}
 
     private static final class Line {
         final Device device;
@@ -96,17 +95,14 @@ final class DeviceLines {
         }
     }
 
-    /** Another agent whose attempt the command waits for, or null. */
-    @Nullable
-    String ahead(Resident agent, long number) {
+    /** The other agents' commands whose attempts that one waits for. */
+    List<Command> ahead(Resident agent, long number) {
         Line line = byCommand.get(new Command(agent.name, number));
         return line == null
-                ? null
+                ? List.of()
                 : line.underWay.keySet().stream()
-                        .map(Command::agent)
-                        .filter(name -> !name.equals(agent.name))
-                        .findFirst()
-                        .orElse(null);
+                        .filter(other -> !other.agent().equals(agent.name))
+                        .toList();
     }
 
     private Line join(Command command, Resident agent, Effects.Pending effect) {

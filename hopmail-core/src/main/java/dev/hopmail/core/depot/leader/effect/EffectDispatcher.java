@@ -44,7 +44,7 @@ public final class EffectDispatcher implements Reviewer {
     // The wall clock may jump past a deadline.
     private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
-    private static final long AWAY_NANOS = 5_000_000_000L;
+    static final long AWAY_NANOS = 5_000_000_000L;
 
     // Time for a release to commit and reach its device.
     private static final long LAST_CALL_MICROS = 2_000_000;
@@ -65,6 +65,7 @@ public final class EffectDispatcher implements Reviewer {
     }
 
     private final GroupContext<DepotRecord> context;
+    private final DepotState state;
     private final WayBack wayBack;
     private final Consumer<Resident> wake;
     private final OpenAttempts openAttempts;
@@ -84,6 +85,7 @@ public final class EffectDispatcher implements Reviewer {
             OpenAttempts openAttempts,
             OffLimits offLimits,
             BookCheck bookCheck,
+            ArrivingHosts arriving,
             Uplinks uplinks,
             Consumer<Resident> wake) {
         this.uplinks = uplinks;
@@ -94,7 +96,8 @@ public final class EffectDispatcher implements Reviewer {
         this.wayBack = wayBack;
         this.wake = wake;
         this.lockCheck = new LockCheck(context);
-        this.arriving = new ArrivingHosts(context);
+        this.arriving = arriving;
+        this.state = state;
         this.endings = new Endings(context);
         this.lines = new DeviceLines(context.env(), state, agent -> wakeIn(agent, Progress.of(agent), 0));
     }
@@ -359,7 +362,9 @@ public final class EffectDispatcher implements Reviewer {
         if (offLimits.awaitsApproval(effect)) {
             return ", while it waited for approval";
         }
-        String ahead = lines.ahead(agent, effect.number());
+        List<DeviceLines.Command> here = lines.ahead(agent, effect.number());
+        String ahead =
+                here.isEmpty() ? arriving.ahead(agent, effect) : here.getFirst().agent();
         return ahead == null ? "" : ", while " + ahead + " had an attempt at its device under way";
     }
 
@@ -484,9 +489,10 @@ public final class EffectDispatcher implements Reviewer {
             wakeIn(agent, progress, wait);
             return false;
         } else if (!lines.admits(agent, effect)) {
+            lines.ahead(agent, effect.number()).forEach(this::giveUpIfLost);
             wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
             return true;
-        } else if (!effect.act().read() && arriving.awaitsAgents(agent.host)) {
+        } else if (arriving.ahead(agent, effect) != null) {
             wakeIn(agent, progress, POLL_NANOS);
             return true;
         }
@@ -498,6 +504,21 @@ public final class EffectDispatcher implements Reviewer {
         }
         // One that may wait for the roster until its deadline must not hold up new commands.
         return !(checked instanceof Verdict.Wait && effect.uncertain());
+    }
+
+    private void giveUpIfLost(DeviceLines.Command inTheWay) {
+        Resident agent = state.agent(inTheWay.agent());
+        Effects.Pending effect = agent == null ? null : agent.effects.get(inTheWay.number());
+        if (agent == null
+                || effect == null
+                || !effect.released()
+                || Progress.of(agent).phase(effect.number()) instanceof Phase.Ending
+                || !LostAttempts.isLost(agent, pastDeadline(agent, effect), uplinks)) {
+            return;
+        }
+        Progress.of(agent).enter(effect.number(), new Phase.Ending());
+        String why = agent.host + " was lost during its attempt, and another agent's command waited for the device";
+        context.propose(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), false, why));
     }
 
     /** Says whether the effect may go on. */

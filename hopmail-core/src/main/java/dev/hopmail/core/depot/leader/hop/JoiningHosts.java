@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.effect.ArrivingHosts;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -43,15 +44,18 @@ public final class JoiningHosts {
     private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
     private final HostSessions hosts;
+    private final ArrivingHosts arriving;
     /** By host, its latest move to this district. */
     private final Map<String, Joiner> joiners = new HashMap<>();
 
     private long ticks;
 
-    public JoiningHosts(GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts) {
+    public JoiningHosts(
+            GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts, ArrivingHosts arriving) {
         this.context = context;
         this.uplinks = uplinks;
         this.hosts = hosts;
+        this.arriving = arriving;
     }
 
     public void tick() {
@@ -107,15 +111,15 @@ public final class JoiningHosts {
         if (joiner == null || joiner.version != answer.version()) {
             return;
         }
+        boolean allHere = arriving.expect(answer) && answer.emptied();
         HostSession session = hosts.session(answer.host());
         if (session.cededAt != joiner.version) {
             session.cededAt = joiner.version;
             joiner.cededTick = ticks;
             hosts.greet(session);
         }
-        joiner.waitsFor =
-                answer.emptied() ? "the roster has yet to record its end" : "some of its agents have yet to follow it";
-        if (answer.emptied()) {
+        joiner.waitsFor = allHere ? "the roster has yet to record its end" : "some of its agents have yet to follow it";
+        if (allHere) {
             // Once the move has ended, a later leader has only the log for the old depot's cut number.
             context.afterCommit(() -> {
                 joiner.finished = true;

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.effect.ArrivingHosts;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -10,6 +11,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
@@ -298,7 +300,10 @@ public final class LeavingHosts {
                             state.unknownOutcomes
                                     .after("")
                                     .filter(outcome -> outcome.host().isEmpty() || outcome.isAt(host.name()))
-                                    .toList()));
+                                    .toList(),
+                            context.env().levels().has(Feature.ONE_VERDICT)
+                                    ? ArrivingHosts.attemptsAt(host.name(), state)
+                                    : null));
         }
     }
 
