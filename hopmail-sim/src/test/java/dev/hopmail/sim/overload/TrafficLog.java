@@ -91,6 +91,13 @@ final class TrafficLog implements Observer {
         return perMille(990, team, from, to);
     }
 
+    /** How many of the messages that fell due between two seconds took longer than that. */
+    long laterThan(long millis, int from, int to) {
+        return applied.stream()
+                .filter(each -> within(each.due, from, to) && each.at - each.due > millis * World.MILLI)
+                .count();
+    }
+
     double worst(Team team, int from, int to) {
         return perMille(1_000, team, from, to);
     }
