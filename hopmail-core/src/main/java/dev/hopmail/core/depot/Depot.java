@@ -20,6 +20,7 @@ import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.ClaimFrame;
 import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.hold.HoldAnswer;
@@ -50,6 +51,7 @@ public final class Depot implements Service<DepotRecord> {
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
     private final Hints hints;
+    private final DepotBriefing briefing;
     private final MapCheck mapCheck;
     private long tickedAt;
     private DepotMachine machine;
@@ -63,6 +65,7 @@ public final class Depot implements Service<DepotRecord> {
         // Bulletins keep hints true, so they may last as long as pointers.
         this.hints = new Hints(
                 context.tuning().pointerTtlMillis() * 500_000L, context.env().nanos());
+        this.briefing = new DepotBriefing(context, hints);
         this.machine = new DepotMachine(context);
     }
 
@@ -116,6 +119,7 @@ public final class Depot implements Service<DepotRecord> {
         leader = new DepotLeader(
                 context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);
         machine.rules.events = leader;
+        briefing.passTo(leader.addresses());
         leader.start();
     }
 
@@ -219,6 +223,7 @@ public final class Depot implements Service<DepotRecord> {
     public void tick() {
         machine.rules.state.tidy(context.headroom().spare() < 0);
         tickUplinks();
+        briefing.tick();
         hints.tick(context.env().nanos());
         hints.growWithin(
                 context.headroom().budget(),
@@ -270,13 +275,13 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
-    public Iterator<byte[]> briefing() {
-        return hints.pieces();
+    public Iterator<GroupFrame.Briefing> briefing() {
+        return briefing.of(Objects.requireNonNull(leader).addresses());
     }
 
     @Override
-    public void briefed(byte[] piece) {
-        hints.merge(piece);
+    public void briefed(GroupFrame.Briefing piece) {
+        briefing.take(piece, state());
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
+import java.util.Map;
 
 /** How members keep track of leaders. */
 public sealed interface GroupFrame extends Frame {
@@ -107,7 +108,36 @@ public sealed interface GroupFrame extends Frame {
 
     /** From a leader to the member that it is about to hand over to: a piece of {@link Service#briefing}. */
     @Tag(49)
-    record Briefing(byte[] piece) implements GroupFrame {}
+    record Briefing(byte[] piece, @Since(9) int topic) implements GroupFrame {
+        public Briefing(byte[] piece) {
+            this(piece, 0);
+        }
+    }
+
+    /** Begins a briefing. It has the server that leads each other group, as far as this leader hears one. */
+    @Tag(177)
+    @Since(9)
+    record Prepare(Map<Integer, String> leaders) implements GroupFrame {}
+
+    /** Follows that many pieces of a briefing, with the leader's monotonic time. */
+    @Tag(178)
+    @Since(9)
+    record AskBriefed(long nanos, int pieces) implements GroupFrame {}
+
+    /**
+     * Answers {@link AskBriefed}.
+     *
+     * @param linked whether it has stopped waiting for links to the other leaders
+     * @param hosts those that it hears
+     */
+    @Tag(179)
+    @Since(9)
+    record Briefed(long askedNanos, int pieces, boolean linked, int hosts) implements GroupFrame, Control {}
+
+    /** A follower's answer to another group's {@link Leading} or {@link Scouting}. */
+    @Tag(181)
+    @Since(9)
+    record LedBy(String server, long term) implements GroupFrame, Control {}
 
     /** A frame to another group, with its sender's {@linkplain CutNumber cut number}. It travels as that frame would. */
     @Tag(63)
@@ -168,12 +198,16 @@ public sealed interface GroupFrame extends Frame {
     @Since(8)
     record AskCredit(long bytes) implements GroupFrame, Control {}
 
-    /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
+    /** From a group's heir to other groups, whose leaders answer with {@link Leading}. It is {@code urgent} if a handover waits for that. */
     @Tag(39)
-    record Scouting(Landmark seen) implements GroupFrame, Control, Testimony {
+    record Scouting(Landmark seen, @Since(9) boolean urgent) implements GroupFrame, Control, Testimony {
+        public Scouting(Landmark seen) {
+            this(seen, false);
+        }
+
         @Override
         public boolean leisurely() {
-            return true;
+            return !urgent;
         }
     }
 

@@ -1,89 +1,137 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.log.ReplicatedLog;
-import java.util.Iterator;
 
 /**
  * One planned change of leader. The leader briefs its successor, stops taking new work, lets what is under way commit, and
  * only then hands over. An abrupt change loses that work, and its agents must be loaded again.
+ *
+ * <p>Its limits go by the clock, since a starved leader misses most of its ticks.
  */
 final class Handover {
-    private static final int BRIEFINGS_PER_TICK = 4;
-    private static final int BRIEFING_BACKLOG_BYTES = 256 << 10;
-    // The briefing only saves time, so a narrow line need not carry all of it.
-    private static final long BRIEFING_NANOS = 3_000_000_000L;
-    private static final long HURRIED_BRIEFING_NANOS = 200_000_000;
-    private static final int FINISHING_TICKS = 10;
-    private static final int GIVING_UP_TICKS = 20;
+    private static final long FINISHING_NANOS = 100_000_000;
+    private static final long TRANSFER_NANOS = 100_000_000;
+
+    /** How long a briefing may go on, and how long its successor then has to answer and to catch up. */
+    enum Pace {
+        /** The briefing only saves time, so a narrow line need not carry all of it. */
+        PLANNED(800_000_000, 2_200_000_000L),
+        /** For a leader that holds its group up for as long as it stays. */
+        HURRIED(200_000_000, 200_000_000);
+
+        private final long briefingNanos;
+        private final long awaitingNanos;
+
+        Pace(long briefingNanos, long awaitingNanos) {
+            this.briefingNanos = briefingNanos;
+            this.awaitingNanos = awaitingNanos;
+        }
+    }
 
     private enum Phase {
         BRIEFING,
+        AWAITING,
         FINISHING,
         FINISHED,
         GIVEN_UP
     }
 
+    private final GroupContext<?> context;
     private final Service<?> service;
     private final ReplicatedLog log;
-    private final Peers peers;
-    private final Peers.Peer successor;
-    private final Iterator<byte[]> briefing;
-    private final long briefingEnd;
+    private final Briefer briefer;
+    private final String successor;
+    private final Pace pace;
+    private final long beganAt;
     private Phase phase = Phase.BRIEFING;
-    private int ticks;
+    private long phaseEnd;
 
-    static Handover planned(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, long now) {
-        return new Handover(service, log, peers, successor, now + BRIEFING_NANOS);
-    }
-
-    /** For a leader that holds its group up for as long as it stays. */
-    static Handover hurried(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, long now) {
-        return new Handover(service, log, peers, successor, now + HURRIED_BRIEFING_NANOS);
-    }
-
-    private Handover(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, long briefingEnd) {
-        this.briefingEnd = briefingEnd;
+    Handover(
+            GroupContext<?> context,
+            Service<?> service,
+            ReplicatedLog log,
+            Briefer briefer,
+            String successor,
+            Pace pace) {
+        this.context = context;
         this.service = service;
         this.log = log;
-        this.peers = peers;
+        this.briefer = briefer;
         this.successor = successor;
-        this.briefing = service.briefing();
+        this.pace = pace;
+        this.beganAt = context.env().nanos();
+        enter(Phase.BRIEFING, pace.briefingNanos);
+    }
+
+    private void enter(Phase next, long nanos) {
+        phase = next;
+        phaseEnd = context.env().nanos() + nanos;
+    }
+
+    private boolean preparing() {
+        return phase == Phase.BRIEFING || phase == Phase.AWAITING;
     }
 
     /** False once it has been given up, and the service carries on. */
-    boolean tick(long now) {
-        ticks++;
-        if (phase == Phase.BRIEFING) {
-            brief(now);
-        } else if (ticks >= GIVING_UP_TICKS) {
-            phase = Phase.GIVEN_UP;
-            service.resumeWork();
-        } else if (ticks >= FINISHING_TICKS) {
-            phase = Phase.FINISHED;
+    boolean tick() {
+        if (context.env().nanos() - phaseEnd >= 0) {
+            endPhase();
+        }
+        if (preparing() && briefer.getsAnswers()) {
+            briefer.ask();
+        } else if (preparing()) {
+            finishIfReady();
         }
         return phase != Phase.GIVEN_UP;
     }
 
-    private void brief(long now) {
-        for (int i = 0;
-                i < BRIEFINGS_PER_TICK && briefing.hasNext() && peers.backlogBytes(successor) < BRIEFING_BACKLOG_BYTES;
-                i++) {
-            peers.send(successor, new GroupFrame.Briefing(briefing.next()));
+    private void endPhase() {
+        switch (phase) {
+            case BRIEFING -> {
+                briefer.stop();
+                enter(Phase.AWAITING, pace.awaitingNanos);
+            }
+            case FINISHING -> enter(Phase.FINISHED, TRANSFER_NANOS);
+            case FINISHED -> {
+                phase = Phase.GIVEN_UP;
+                service.resumeWork();
+            }
+            case AWAITING, GIVEN_UP -> phase = Phase.GIVEN_UP;
         }
-        boolean late = now - briefingEnd >= 0;
-        if ((late || !briefing.hasNext()) && log.couldTransferTo(successor.server)) {
-            phase = Phase.FINISHING;
-            ticks = 0;
-            service.finishWork(() -> phase = phase == Phase.FINISHING ? Phase.FINISHED : phase);
-        } else if (late) {
-            phase = Phase.GIVEN_UP;
+    }
+
+    /** Hosts are stopped only upon an answer, so never for a successor that stands still. */
+    void heard(String member, GroupFrame.Briefed answer) {
+        if (preparing() && member.equals(successor) && answer.askedNanos() - beganAt >= 0) {
+            briefer.heard(answer);
+            if (phase == Phase.AWAITING || (answer.linked() && answer.hosts() >= service.hostsHeard())) {
+                finishIfReady();
+            }
+        }
+    }
+
+    private void finishIfReady() {
+        if (briefer.done() && log.couldTransferTo(successor)) {
+            enter(Phase.FINISHING, FINISHING_NANOS);
+            service.finishWork(() -> {
+                if (phase == Phase.FINISHING) {
+                    enter(Phase.FINISHED, TRANSFER_NANOS);
+                }
+            });
         }
     }
 
     /** Before each flush of the log, since a transfer is tried only once. */
-    void flush() {
+    void beforeLog() {
         if (phase == Phase.FINISHED) {
-            log.transferTo(successor.server);
+            log.transferTo(successor);
+        }
+    }
+
+    /** After each, so that the log's frames go first and find no backlog. */
+    void afterLog() {
+        if (phase == Phase.BRIEFING) {
+            briefer.step();
         }
     }
 }

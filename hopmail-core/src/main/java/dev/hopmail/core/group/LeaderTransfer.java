@@ -17,6 +17,7 @@ final class LeaderTransfer {
     private final Service<?> service;
     private final ReplicatedLog log;
     private final Peers peers;
+    private final Leaders leaders;
     private final StandbyLinks standbyLinks;
     private final GroupHealth health;
     private final Tenure tenure = new Tenure(this::large);
@@ -25,6 +26,9 @@ final class LeaderTransfer {
     private @Nullable Handover handover;
     /** Why it is handing over for being slow, or empty. */
     private String leaving = "";
+
+    /** The last that it has briefed on its way out of the group, or empty. */
+    private String leftFor = "";
 
     private boolean outclassed;
     private int trialReviews;
@@ -38,6 +42,7 @@ final class LeaderTransfer {
             Service<?> service,
             ReplicatedLog log,
             Peers peers,
+            Leaders leaders,
             StandbyLinks standbyLinks,
             GroupHealth health) {
         this.health = health;
@@ -45,6 +50,7 @@ final class LeaderTransfer {
         this.service = service;
         this.log = log;
         this.peers = peers;
+        this.leaders = leaders;
         this.standbyLinks = standbyLinks;
         this.gauge = new SlownessGauge(context, log);
     }
@@ -58,20 +64,32 @@ final class LeaderTransfer {
         tenure.heard(member, hearing, context.env().nanos());
     }
 
+    void heard(String member, GroupFrame.Briefed answer) {
+        if (handover != null) {
+            handover.heard(member, answer);
+        }
+    }
+
     void tick() {
         gauge.tick();
         // A deaf leader is about to give these hosts up, so this cannot wait for the next review.
         if (lastLeader != null && service.strandings() != strandingsReported && !context.leading()) {
             peers.send(lastLeader, hearing());
         }
-        if (handover != null && !handover.tick(context.env().nanos())) {
+        if (handover != null && !handover.tick()) {
             handover = null;
         }
     }
 
-    void flush() {
+    void beforeLog() {
         if (handover != null) {
-            handover.flush();
+            handover.beforeLog();
+        }
+    }
+
+    void afterLog() {
+        if (handover != null) {
+            handover.afterLog();
         }
     }
 
@@ -90,6 +108,7 @@ final class LeaderTransfer {
         }
         handover = null;
         leaving = "";
+        leftFor = "";
     }
 
     /** Why this member leads in place of the group's first, if that is for being slow, or else empty. */
@@ -198,12 +217,7 @@ final class LeaderTransfer {
         if (tried || gauge.congested(heir)) {
             return log.stepDownFor(relief);
         }
-        handover = Handover.hurried(
-                service,
-                log,
-                peers,
-                peers.peer(heir, context.group()),
-                context.env().nanos());
+        begin(heir, Handover.Pace.HURRIED);
         return true;
     }
 
@@ -233,13 +247,25 @@ final class LeaderTransfer {
 
     void handOverTo(String member) {
         if (context.leading() && handover == null && log.couldTransferTo(member)) {
-            handover = Handover.planned(
-                    service,
-                    log,
-                    peers,
-                    peers.peer(member, context.group()),
-                    context.env().nanos());
+            begin(member, Handover.Pace.PLANNED);
         }
+    }
+
+    /** As {@code StateMachine.preparesHandover}. It tries once. */
+    boolean leaveFor(String successor) {
+        if (handover != null) {
+            return true;
+        } else if (context.leading() && !successor.equals(leftFor)) {
+            leftFor = successor;
+            begin(successor, Handover.Pace.PLANNED);
+        }
+        return handover != null;
+    }
+
+    private void begin(String successor, Handover.Pace pace) {
+        Briefer briefer = new Briefer(
+                context.env(), peers, peers.peer(successor, context.group()), leaders.table(), service.briefing());
+        handover = new Handover(context, service, log, briefer, successor, pace);
     }
 
     long leaderlessNanos() {

@@ -9,8 +9,10 @@ import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -44,6 +46,9 @@ final class Leaders {
         Peers.Peer peer;
         long term;
         long boot;
+        /** The latest term of which a follower has named the leader, since one was last heard. */
+        long namedTerm;
+
         boolean confirmed;
         boolean justChanged;
         boolean hearsUs;
@@ -289,6 +294,7 @@ final class Leaders {
         leader.peer = from;
         leader.justChanged = leader.term > 0 && other;
         leader.boot = leading.boot();
+        leader.namedTerm = 0;
         leader.term = leading.term();
         leader.confirmed = true;
         leader.hearsUs = leading.hearsYou();
@@ -309,6 +315,34 @@ final class Leaders {
             peers.send(from, announcementTo(leader));
         }
         return news;
+    }
+
+    /** The server that leads each group, where it hears one. */
+    Map<Integer, String> table() {
+        Map<Integer, String> table = new TreeMap<>();
+        leaders.values().stream()
+                .filter(leader -> leader.confirmed)
+                .forEach(leader -> table.put(leader.peer.group, leader.peer.server));
+        return table;
+    }
+
+    /** Has that server asked first from now on. False if it knows no such group, or itself leads and hears its leader. */
+    boolean guess(int group, String server) {
+        Leader leader = leaders.get(group);
+        if (leader == null || (leader.confirmed && context.leading())) {
+            return false;
+        }
+        leader.peer = peers.peer(server, group);
+        return true;
+    }
+
+    /** Follows a follower's word at once. Once for each term, so that two of them cannot send it back and forth. */
+    void redirected(int group, GroupFrame.LedBy word) {
+        Leader leader = leaders.get(group);
+        if (leader != null && word.term() > leader.namedTerm && guess(group, word.server())) {
+            leader.namedTerm = word.term();
+            ask(group, 1, context.leading() ? announcementTo(leader) : scouting(group, true));
+        }
     }
 
     /** Says whether that was the link to a group's leader. */
@@ -434,8 +468,8 @@ final class Leaders {
                 0);
     }
 
-    GroupFrame.Scouting scouting(int to) {
-        return new GroupFrame.Scouting(seen.of(to));
+    GroupFrame.Scouting scouting(int to, boolean urgent) {
+        return new GroupFrame.Scouting(seen.of(to), urgent);
     }
 
     /** After a commit, since a deposed leader may not know of every parcel, and one may be on its way into the log. */

@@ -143,7 +143,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
         this.health = new GroupHealth(this, log, peers, this::label);
-        this.leaderTransfer = new LeaderTransfer(this, service, log, peers, standbyLinks, health);
+        this.leaderTransfer = new LeaderTransfer(this, service, log, peers, leaders, standbyLinks, health);
     }
 
     @Override
@@ -330,9 +330,13 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.Unreachable complaint -> health.heard(peer.server, complaint);
             case GroupFrame.Briefing briefing -> {
                 if (peer.group == group) {
-                    service.briefed(briefing.piece());
+                    service.briefed(briefing);
                 }
             }
+            case GroupFrame.Prepare(Map<Integer, String> table) -> standbyLinks.prepare(table, env.nanos());
+            case GroupFrame.AskBriefed(long nanos, int pieces) ->
+                link.send(new GroupFrame.Briefed(nanos, pieces, standbyLinks.linked(env.nanos()), service.hostsHeard()));
+            case GroupFrame.Briefed answer -> leaderTransfer.heard(peer.server, answer);
             case GroupFrame.Marked marked -> fromMember(peer, link, asRead(cut.take(link, marked)));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);
             case GroupFrame.AskTime ask -> link.send(steadyClock.answer(ask));
@@ -361,19 +365,33 @@ public final class Member<R> implements Node, GroupContext<R> {
                 }
             }
             case GroupFrame.AskCredit(long bytes) -> leaders.askedForCredit(peer.group, bytes);
-            case GroupFrame.Scouting _ -> {
+            case GroupFrame.Scouting scouting -> {
                 if (leading) {
-                    link.send(leaders.announcement(peer.group), Frame.LEISURE_NANOS);
+                    link.send(leaders.announcement(peer.group), scouting.leisurely() ? Frame.LEISURE_NANOS : 0);
                 }
+                nameLeader(link);
             }
+            case GroupFrame.LedBy word -> leaders.redirected(peer.group, word);
             case GroupFrame.Leading announcement -> {
-                standbyLinks.answered(peer.group);
+                boolean scouted = standbyLinks.answered(peer.group);
                 if (leaders.announced(peer, announcement) && leading) {
                     crossCheck.meet(peer.group);
                     service.leaderChanged(peer.group);
                 }
+                // A scout's answer needs none.
+                if (!scouted) {
+                    nameLeader(link);
+                }
             }
             default -> service.receive(link, frame);
+        }
+    }
+
+    /** For another group's member that has looked for the leader here. */
+    private void nameLeader(Link link) {
+        String leader = log.leader();
+        if (leader != null && !leader.equals(server) && env.levels().has(Feature.ANSWERED_BRIEFINGS)) {
+            link.send(new GroupFrame.LedBy(leader, log.term()));
         }
     }
 
@@ -638,8 +656,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (inOffice) {
             batches.flush(log);
         }
-        leaderTransfer.flush();
+        leaderTransfer.beforeLog();
         log.flush();
+        leaderTransfer.afterLog();
     }
 
     /** A leader sets its group's rhythm. A follower only answers it, so any wait there would add to every commit. */
@@ -975,6 +994,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         public void restore(byte[] chunk) {
             state.restore(chunk);
             env.levels().met(state.format());
+        }
+
+        @Override
+        public boolean preparesHandover(String successor) {
+            return leaderTransfer.leaveFor(successor);
         }
 
         @Override

@@ -83,13 +83,13 @@ public interface Service<R> {
         return false;
     }
 
-    /** What the next leader would otherwise have to find out, in small pieces. No promise may rest on it. */
-    default Iterator<byte[]> briefing() {
+    /** What the next leader would otherwise have to find out, in pieces of under a fragment, the most useful first. No promise may rest on it. */
+    default Iterator<GroupFrame.Briefing> briefing() {
         return Collections.emptyIterator();
     }
 
     /** Takes a piece of its leader's {@link #briefing}. */
-    default void briefed(byte[] piece) {}
+    default void briefed(GroupFrame.Briefing briefing) {}
 
     /** Stops starting work, and calls back once what was under way has committed. Only while leading. */
     default void finishWork(Runnable finished) {

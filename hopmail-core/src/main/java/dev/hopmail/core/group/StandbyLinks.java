@@ -10,10 +10,16 @@ import java.util.Set;
 final class StandbyLinks {
     private static final long INTERVAL_NANOS = 3_000_000_000L;
     private static final int GROUPS_AT_ONCE = 4;
+    // Some other leader is nearly always slow.
+    private static final long PREPARING_NANOS = 250_000_000;
 
     private final Leaders leaders;
     private final Map<Integer, Long> dueAt = new HashMap<>();
     private final Set<Integer> unanswered = new HashSet<>();
+    /** The groups whose answers a handover waits for. */
+    private final Set<Integer> awaited = new HashSet<>();
+
+    private long preparedAt;
 
     StandbyLinks(Leaders leaders) {
         this.leaders = leaders;
@@ -27,13 +33,31 @@ final class StandbyLinks {
                 .limit(GROUPS_AT_ONCE)
                 .forEach(due -> {
                     int group = due.getKey();
-                    leaders.ask(group, unanswered.add(group) ? 1 : Leaders.ALL, leaders.scouting(group));
+                    leaders.ask(group, unanswered.add(group) ? 1 : Leaders.ALL, leaders.scouting(group, false));
                     due.setValue(now + INTERVAL_NANOS);
                 });
     }
 
-    void answered(int group) {
-        unanswered.remove(group);
+    /** This member is about to lead, so it makes them all now. */
+    void prepare(Map<Integer, String> leading, long now) {
+        awaited.clear();
+        preparedAt = now;
+        leading.forEach((group, server) -> {
+            if (leaders.guess(group, server)) {
+                awaited.add(group);
+                leaders.ask(group, 1, leaders.scouting(group, true));
+            }
+        });
+    }
+
+    boolean linked(long now) {
+        return awaited.isEmpty() || now - preparedAt > PREPARING_NANOS;
+    }
+
+    /** Says whether it had asked. */
+    boolean answered(int group) {
+        boolean wasAwaited = awaited.remove(group);
+        return unanswered.remove(group) || wasAwaited;
     }
 
     /** A failed server sets off handshakes that mail waits for, and these can come after them. */

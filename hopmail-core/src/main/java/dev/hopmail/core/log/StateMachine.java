@@ -29,6 +29,14 @@ public interface StateMachine {
      */
     void leadershipChanged(boolean leading);
 
+    /**
+     * Its leader is to leave the group, and that member to follow it. True while the machine prepares that, and will ask for the
+     * transfer itself. The log asks at each tick, and waits only so long.
+     */
+    default boolean preparesHandover(String successor) {
+        return false;
+    }
+
     /** About the size of its state, in memory or spilled, if it knows. */
     default long footprint() {
         return Long.MAX_VALUE;

@@ -2,6 +2,7 @@ package dev.hopmail.sim.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
@@ -28,7 +29,7 @@ final class SuccessionFiguresTest {
         Hints ballast = new Hints(World.SECOND, 0);
         new SplittableRandom(depot).longs(HINTS).forEach(key -> ballast.learn(key, depot, 2));
         for (Iterator<byte[]> pieces = ballast.pieces(); pieces.hasNext(); ) {
-            grid.fleet.cluster.leader(depot).orElseThrow().service().briefed(pieces.next());
+            grid.fleet.cluster.leader(depot).orElseThrow().service().briefed(new GroupFrame.Briefing(pieces.next()));
         }
     }
 

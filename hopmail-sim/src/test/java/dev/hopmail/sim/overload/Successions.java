@@ -59,7 +59,7 @@ final class Successions implements Observer {
         fleet.start();
         fleet.cluster.servers().forEach(server -> fleet.cluster.network().slowHandshakes(server.machine(), HANDSHAKE_NANOS));
         fleet.cluster.network().tap((_, _, frame, bytes) -> {
-            briefedBytes += frame instanceof GroupFrame.Briefing || frame.getClass().getSimpleName().equals("Brief") ? bytes : 0;
+            briefedBytes += frame instanceof GroupFrame.Briefing ? bytes : 0;
             return true;
         });
     }

@@ -10,6 +10,9 @@ import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,8 @@ public final class AddressBook {
     private static final int MISSES_FOR_A_PAGE = 32;
     /** A full table may be full of agents that have retired. */
     private static final long FULL_TABLE_NANOS = 600_000_000_000L;
+
+    private static final int READING_BYTES = 4 * Integer.BYTES + Long.BYTES;
 
     /** How far one depot's residents have been read. */
     private static final class Reading {
@@ -55,7 +60,7 @@ public final class AddressBook {
     private int asks;
     private int answers;
 
-    AddressBook(GroupContext<?> context, DepotState state) {
+    public AddressBook(GroupContext<?> context, DepotState state) {
         this.context = context;
         this.state = state;
     }
@@ -113,12 +118,9 @@ public final class AddressBook {
             return;
         }
         long now = context.env().nanos();
-        if (table == null) {
-            table = new AddressTable(mostBytes());
-            begunAt = now;
-        }
+        AddressTable filled = table();
         for (ByteBuffer keys = ByteBuffer.wrap(page.keys()); keys.remaining() >= Integer.BYTES; ) {
-            table.put(keys.getInt(), depot);
+            filled.put(keys.getInt(), depot);
         }
         context.count(Counter.ADDRESS_PAGES);
         reading.next = page.next();
@@ -129,6 +131,54 @@ public final class AddressBook {
             reading.missesLeft = MISSES_FOR_A_PAGE * reading.pages;
             reading.pages = 0;
         }
+    }
+
+    private AddressTable table() {
+        if (table == null) {
+            table = new AddressTable(mostBytes());
+            begunAt = context.env().nanos();
+        }
+        return table;
+    }
+
+    /** For a successor's {@link #mergeAddresses}. */
+    public Iterator<byte[]> addresses() {
+        return table == null ? Collections.emptyIterator() : table.pieces();
+    }
+
+    public void mergeAddresses(byte[] piece) {
+        table().merge(piece);
+    }
+
+    /** How far it has read each depot, for a successor's {@link #mergeReadings}. That would otherwise read them all again. */
+    public Iterator<byte[]> readings() {
+        long now = context.env().nanos();
+        ByteBuffer out = ByteBuffer.allocate(readings.size() * READING_BYTES);
+        readings.forEachInt((depot, reading) -> out.putInt(depot)
+                .putInt(reading.next)
+                .putInt(reading.pages)
+                .putInt(reading.missesLeft)
+                .putLong(reading.askAt - now));
+        return readings.isEmpty() ? Collections.emptyIterator() : List.of(out.array()).iterator();
+    }
+
+    public void mergeReadings(byte[] piece) {
+        long now = context.env().nanos();
+        for (ByteBuffer in = ByteBuffer.wrap(piece); in.remaining() >= READING_BYTES; ) {
+            Reading reading = new Reading(now);
+            readings.put(in.getInt(), reading);
+            reading.next = in.getInt();
+            reading.pages = in.getInt();
+            reading.missesLeft = in.getInt();
+            reading.askAt += in.getLong();
+        }
+    }
+
+    /** Takes over the book that this member was briefed with, before it has learnt anything itself. */
+    public void inherit(AddressBook briefed) {
+        table = briefed.table;
+        begunAt = briefed.begunAt;
+        readings.putAll(briefed.readings);
     }
 
     /** Beside the budget, as hints are: a 32nd as much for one leader, and an eighth if a server led all its depots. */
