@@ -50,6 +50,7 @@ public sealed interface GroupFrame extends Frame {
      * @param stranded those of them that have just said that the leader does not answer
      * @param resting why it last gave up the lead, while it may not have it again
      * @param typical the same as {@code strict}. Only 0.6.0 reads it
+     * @param stolenPercent how much of its machine's time has just been withheld. Only a large cluster's depots say
      */
     @Tag(41)
     record Hearing(
@@ -59,7 +60,9 @@ public sealed interface GroupFrame extends Frame {
             Slowness lenient,
             Slowness strict,
             Slowness typical,
-            long syncedIndex)
+            long syncedIndex,
+            @Since(9) int stolenPercent,
+            @Since(9) boolean warmingUp)
             implements GroupFrame, Control {}
 
     /** From a follower that stays behind the others to the roster's members, with what makes it slow. */

@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.node.Feature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -79,6 +80,10 @@ final class LeaderTransfer {
         if (handover != null && !handover.tick()) {
             handover = null;
         }
+        String first = members().getFirst();
+        if (tenure.awaitsLead(first, context.server(), log.leader(), context.env().nanos()) && context.leading()) {
+            offerTo(first);
+        }
     }
 
     void beforeLog() {
@@ -125,6 +130,10 @@ final class LeaderTransfer {
         return Layout.leavesHeadroom(context.topology().serversWithDepots());
     }
 
+    private boolean ofLargeClustersDepot() {
+        return large() && !context.topology().district(context.group()).isEmpty();
+    }
+
     private List<String> members() {
         return context.topology().members(context.group());
     }
@@ -135,12 +144,8 @@ final class LeaderTransfer {
         List<String> relief = tenure.relief(
                 successors(own), own, service.hostsHeard(), context.env().nanos());
         outclassed = !relief.isEmpty();
-        tenure.countFit(
-                members().getFirst(),
-                context.server(),
-                gauge.strict(),
-                service.hostsHeard(),
-                context.env().nanos());
+        tenure.withheld(ofLargeClustersDepot() ? context.env().stolenPercent() : 0);
+        tenure.countFit(gauge.strict(), service.hostsHeard());
         String leader = log.leader();
         if (context.leading() && leaveIfUnreachable()) {
             return;
@@ -168,13 +173,15 @@ final class LeaderTransfer {
     }
 
     private boolean leadsAnotherDepot(String member) {
+        return ofLargeClustersDepot() && isFirstOfAnotherDepot(member);
+    }
+
+    private boolean isFirstOfAnotherDepot(String member) {
         Topology topology = context.topology();
-        return large()
-                && !topology.district(context.group()).isEmpty()
-                && topology.depotsOn(member).stream()
-                        .anyMatch(depot -> depot != context.group()
-                                && topology.members(depot).getFirst().equals(member)
-                                && !topology.district(depot).isEmpty());
+        return topology.depotsOn(member).stream()
+                .anyMatch(depot -> depot != context.group()
+                        && topology.members(depot).getFirst().equals(member)
+                        && !topology.district(depot).isEmpty());
     }
 
     /** At once, since a handover's briefing may be what its line drops. */
@@ -230,19 +237,28 @@ final class LeaderTransfer {
             return;
         }
         // An election goes to the longest log, which need not be on the server that has room for it.
-        boolean heirsHaveRoom =
-                large() && !context.topology().district(context.group()).isEmpty();
-        // A backlog on a server with two depots would only grow.
-        boolean patient = service.behind() && !leadsAnotherDepot(context.server());
-        for (String member : members.subList(0, heirsHaveRoom && members.indexOf(context.server()) > 1 ? 2 : 1)) {
-            if (handover == null
-                    && !health.onProbation(member)
-                    && tenure.ready(member, gauge.strict(), service.hostsHeard(), patient)
-                    && log.couldTransferTo(member)) {
-                tenure.offeredTo(member);
-                handOverTo(member);
-            }
+        members.subList(0, ofLargeClustersDepot() && members.indexOf(context.server()) > 1 ? 2 : 1)
+                .forEach(this::offerTo);
+    }
+
+    private void offerTo(String member) {
+        if (handover == null
+                && log.couldTransferTo(member)
+                && !health.onProbation(member)
+                && tenure.ready(member, gauge.strict(), service.hostsHeard(), waitFor(member))) {
+            tenure.offeredTo(member);
+            handOverTo(member);
         }
+    }
+
+    private Tenure.Wait waitFor(String member) {
+        if (large()
+                && (context.env().warmingUp()
+                        || (isFirstOfAnotherDepot(context.server()) && !tenure.warmingUp(member)))) {
+            return Tenure.Wait.SHORT;
+        }
+        // A backlog on a server with two depots would only grow.
+        return service.behind() && !leadsAnotherDepot(context.server()) ? Tenure.Wait.BEHIND : Tenure.Wait.USUAL;
     }
 
     void handOverTo(String member) {
@@ -251,9 +267,9 @@ final class LeaderTransfer {
         }
     }
 
-    /** As {@code StateMachine.preparesHandover}. It tries once. */
+    /** As {@code StateMachine.preparesHandover}. It tries once, and not while the successor is worse off. */
     boolean leaveFor(String successor) {
-        if (handover != null) {
+        if (handover != null || tenure.robbed(successor)) {
             return true;
         } else if (context.leading() && !successor.equals(leftFor)) {
             leftFor = successor;
@@ -274,6 +290,7 @@ final class LeaderTransfer {
 
     private GroupFrame.Hearing hearing() {
         strandingsReported = service.strandings();
+        boolean inFull = context.env().levels().has(Feature.ANSWERED_BRIEFINGS);
         return new GroupFrame.Hearing(
                 service.hostsHeard(),
                 service.hostsStranded(),
@@ -281,7 +298,9 @@ final class LeaderTransfer {
                 gauge.lenient(),
                 gauge.strict(),
                 gauge.strict(),
-                log.syncedIndex());
+                log.syncedIndex(),
+                inFull ? tenure.stolenPercent() : 0,
+                inFull && context.env().warmingUp());
     }
 
     /** Reports to the other followers too, so that an election need not wait for a handshake. */

@@ -14,17 +14,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tenure {
     static final long INTERVAL_NANOS = 200_000_000;
-    // In intervals. A restarted member needs a while to warm up.
-    private static final int RETURN_PATIENCE = 50;
-    // A backlog may be there because this server leads too much, so it puts a return off only for so long.
-    private static final int BEHIND_PATIENCE = 150;
+    // In intervals.
+    private static final int SOUND_INTERVALS = 50;
     private static final int LEAST_TENURE = 10;
+    /** With more of its time withheld, a new leader stalls for seconds. */
+    private static final int ROBBED_PERCENT = 25;
+
     private static final int SLOW_SCORE = 40;
     // A slow interval outweighs this many quick ones, so a server that is slow on and off counts as slow.
     private static final int SLOW_WEIGHT = 4;
     private static final long FIRST_REST_NANOS = 100_000_000_000L;
     private static final long LONGEST_REST_NANOS = 600_000_000_000L;
     private static final long REPORT_LIFE_NANOS = 3 * INTERVAL_NANOS;
+
+    /** For how many intervals a member must have been fit before a lead goes back to it. */
+    enum Wait {
+        /** From a server that has no room for it, to one that is as warm. */
+        SHORT(5),
+        /** A restarted member needs a while to warm up. */
+        USUAL(50),
+        /** A backlog may be there because this server leads too much, so it puts a return off only for so long. */
+        BEHIND(150);
+
+        private final int intervals;
+
+        Wait(int intervals) {
+            this.intervals = intervals;
+        }
+    }
 
     private record Report(GroupFrame.Hearing hearing, long at) {}
 
@@ -35,6 +52,10 @@ final class Tenure {
 
     private Map.@Nullable Entry<String, Report> outbid;
     private String lastFirst = "";
+    /** The member that the roster has lately put first, until it leads or has been offered the lead. Or empty. */
+    private String chosen = "";
+
+    private int stolenPercent;
     private int slowScore;
     private int intervalsInOffice;
     /** Since it last took office, those in a row in which it did not stall. Once there are enough, that stands. */
@@ -66,7 +87,7 @@ final class Tenure {
                 .filter(member -> hearsAboutAsMany(member, ownHosts)
                         && own.grosslyBehind(evenDisk(strict(member), own), lineDiscount()))
                 .toList();
-        if (soundIntervals < RETURN_PATIENCE) {
+        if (soundIntervals < SOUND_INTERVALS) {
             soundIntervals = quicker.isEmpty() ? soundIntervals + 1 : 0;
         }
         List<String> rested = quicker.stream()
@@ -74,7 +95,7 @@ final class Tenure {
                 .toList();
         // Rests keep a load that starves any leader from going round. One that has borne its load is slowed by
         // something else.
-        List<String> better = rested.isEmpty() && soundIntervals == RETURN_PATIENCE ? quicker : rested;
+        List<String> better = rested.isEmpty() && soundIntervals == SOUND_INTERVALS ? quicker : rested;
         // Stalls have taken a second to show, and each further interval puts all its mail into the tail.
         boolean stalls = better.stream().anyMatch(member -> own.stallsGrosslyBeside(strict(member)));
         int weight = stalls ? 4 * SLOW_WEIGHT : SLOW_WEIGHT;
@@ -85,40 +106,68 @@ final class Tenure {
         return slowScore == SLOW_SCORE ? better : List.of();
     }
 
-    /** Called once an interval, after {@link #relief}. A follower counts too, so that as a new leader it knows its heirs. */
-    void countFit(String first, String self, Slowness own, int ownHosts, long now) {
+    /** Called at each tick. Says whether the roster has chosen that member, which has yet to get the lead. */
+    boolean awaitsLead(String first, String self, @Nullable String leader, long now) {
         if (!first.equals(lastFirst)) {
-            // The roster has chosen it, perhaps because of the backlog.
-            fitFor.computeIfPresent(first, (_, count) -> count >= RETURN_PATIENCE ? BEHIND_PATIENCE : count);
+            chosen = lastFirst.isEmpty() ? "" : first;
             if (lastFirst.equals(self) && (!hasLeft || slowScore > 0)) {
                 // A spell counts the same whether the roster or this member notices it first.
                 leftForSlowness("the roster found it slow", now);
             }
             lastFirst = first;
         }
+        if (chosen.equals(leader)) {
+            chosen = "";
+        }
+        return !chosen.isEmpty();
+    }
+
+    /** Takes the last interval's reading, which alone is too rough. */
+    void withheld(int percent) {
+        stolenPercent = (stolenPercent + percent) / 2;
+    }
+
+    int stolenPercent() {
+        return stolenPercent;
+    }
+
+    /** Whether much of that member's time is withheld just now, and more than of this one's. An idle member shows no stalls for that. */
+    boolean robbed(String member) {
+        return reports.containsKey(member)
+                && hearingOf(member).stolenPercent() > Math.max(ROBBED_PERCENT, stolenPercent);
+    }
+
+    boolean warmingUp(String member) {
+        return !reports.containsKey(member) || hearingOf(member).warmingUp();
+    }
+
+    /** Called once an interval, after {@link #relief}. A follower counts too, so that as a new leader it knows its heirs. */
+    void countFit(Slowness own, int ownHosts) {
         intervalsInOffice = Math.min(intervalsInOffice + 1, LEAST_TENURE);
         fitFor.keySet().retainAll(reports.keySet());
         for (String member : reports.keySet()) {
             long step = fit(member, own, ownHosts) ? 1 : -2 * SLOW_WEIGHT;
-            fitFor.put(member, Math.clamp(fitFor.getOrDefault(member, 0) + step, 0, BEHIND_PATIENCE));
+            fitFor.put(member, Math.clamp(fitFor.getOrDefault(member, 0) + step, 0, Wait.BEHIND.intervals));
         }
     }
 
     private boolean fit(String member, Slowness own, int ownHosts) {
-        return hearingOf(member).hosts() >= ownHosts
+        return reports.containsKey(member)
+                && hearingOf(member).hosts() >= ownHosts
                 && objectionTo(member, own, "").isEmpty();
     }
 
-    /** Whether this leader may give the lead to that member now. */
-    boolean ready(String member, Slowness own, int ownHosts, boolean behind) {
-        return intervalsInOffice == LEAST_TENURE
-                && fitFor.getOrDefault(member, 0) >= (behind ? BEHIND_PATIENCE : RETURN_PATIENCE)
-                && fit(member, own, ownHosts);
+    /** Whether this leader may give the lead to that member now. The roster's choice need not wait, since the roster has watched it. */
+    boolean ready(String member, Slowness own, int ownHosts, Wait wait) {
+        boolean waited = intervalsInOffice >= Math.min(LEAST_TENURE, wait.intervals)
+                && fitFor.getOrDefault(member, 0) >= wait.intervals;
+        return (waited || member.equals(chosen)) && fit(member, own, ownHosts);
     }
 
     /** If the handover fails, the next waits. */
     void offeredTo(String member) {
         fitFor.remove(member);
+        chosen = member.equals(chosen) ? "" : chosen;
     }
 
     /** Why that member is too slow to be given the lead, or empty. */
@@ -129,6 +178,8 @@ final class Tenure {
         GroupFrame.Hearing other = hearingOf(member);
         if (!other.lenient().nearlyAsQuickAs(evenDisk(own, own), lineDiscount())) {
             return other.lenient().explain(own, ownName);
+        } else if (robbed(member)) {
+            return other.stolenPercent() + "% of its time is withheld";
         }
         return other.resting().isEmpty() ? "" : "when it last led, " + other.resting();
     }

@@ -44,7 +44,7 @@ public enum Feature {
     /** The roster knows what each server holds and is for, and keeps the planner's doings apart from the audit trail of operators. */
     MOVES_BY_ROOM(9),
 
-    /** A successor answers its briefing, which has the leaders and the address book too. Followers name their leader to other groups. */
+    /** A successor says how it fares, and answers its briefing, which has the leaders and the address book too. Followers name their leader. */
     ANSWERED_BRIEFINGS(9),
 
     /** Long lists travel as changes and in pages. */
