@@ -81,7 +81,9 @@ final class LeaderTransfer {
             handover = null;
         }
         String first = members().getFirst();
-        if (tenure.awaitsLead(first, context.server(), log.leader(), context.env().nanos()) && context.leading()) {
+        if (tenure.awaitsLead(
+                        first, context.server(), log.leader(), context.env().nanos())
+                && context.leading()) {
             offerTo(first);
         }
     }
@@ -145,7 +147,7 @@ final class LeaderTransfer {
                 successors(own), own, service.hostsHeard(), context.env().nanos());
         outclassed = !relief.isEmpty();
         tenure.withheld(ofLargeClustersDepot() ? context.env().stolenPercent() : 0);
-        tenure.countFit(gauge.strict(), service.hostsHeard());
+        tenure.countFit(members(), gauge.strict(), service.hostsHeard());
         String leader = log.leader();
         if (context.leading() && leaveIfUnreachable()) {
             return;

@@ -335,7 +335,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             }
             case GroupFrame.Prepare(Map<Integer, String> table) -> standbyLinks.prepare(table, env.nanos());
             case GroupFrame.AskBriefed(long nanos, int pieces) ->
-                link.send(new GroupFrame.Briefed(nanos, pieces, standbyLinks.linked(env.nanos()), service.hostsHeard()));
+                link.send(
+                        new GroupFrame.Briefed(nanos, pieces, standbyLinks.linked(env.nanos()), service.hostsHeard()));
             case GroupFrame.Briefed answer -> leaderTransfer.heard(peer.server, answer);
             case GroupFrame.Marked marked -> fromMember(peer, link, asRead(cut.take(link, marked)));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);

@@ -3,7 +3,9 @@ package dev.hopmail.core.group;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ final class Tenure {
     private final Map<String, Report> reports = new TreeMap<>();
     /** By member, the intervals for which it has been fit to lead. */
     private final Map<String, Integer> fitFor = new TreeMap<>();
+    /** Those that have been slow or silent, and have not been fit for the usual wait since. */
+    private final Set<String> blemished = new TreeSet<>();
 
     private Map.@Nullable Entry<String, Report> outbid;
     private String lastFirst = "";
@@ -142,12 +146,19 @@ final class Tenure {
     }
 
     /** Called once an interval, after {@link #relief}. A follower counts too, so that as a new leader it knows its heirs. */
-    void countFit(Slowness own, int ownHosts) {
+    void countFit(List<String> members, Slowness own, int ownHosts) {
         intervalsInOffice = Math.min(intervalsInOffice + 1, LEAST_TENURE);
+        fitFor.keySet().stream().filter(member -> !reports.containsKey(member)).forEach(blemished::add);
+        blemished.retainAll(members);
         fitFor.keySet().retainAll(reports.keySet());
         for (String member : reports.keySet()) {
             long step = fit(member, own, ownHosts) ? 1 : -2 * SLOW_WEIGHT;
             fitFor.put(member, Math.clamp(fitFor.getOrDefault(member, 0) + step, 0, Wait.BEHIND.intervals));
+            if (fitFor.getOrDefault(member, 0) >= Wait.USUAL.intervals) {
+                blemished.remove(member);
+            } else if (!objectionTo(member, own, "").isEmpty()) {
+                blemished.add(member);
+            }
         }
     }
 
@@ -157,11 +168,13 @@ final class Tenure {
                 && objectionTo(member, own, "").isEmpty();
     }
 
-    /** Whether this leader may give the lead to that member now. The roster's choice need not wait, since the roster has watched it. */
+    /** Whether this leader may give the lead to that member now. The roster's choice need not wait, unless it has a blemish. */
     boolean ready(String member, Slowness own, int ownHosts, Wait wait) {
         boolean waited = intervalsInOffice >= Math.min(LEAST_TENURE, wait.intervals)
                 && fitFor.getOrDefault(member, 0) >= wait.intervals;
-        return (waited || member.equals(chosen)) && fit(member, own, ownHosts);
+        return (waited || (member.equals(chosen) && !blemished.contains(member)))
+                && fit(member, own, ownHosts)
+                && !robbed(member);
     }
 
     /** If the handover fails, the next waits. */
@@ -178,8 +191,6 @@ final class Tenure {
         GroupFrame.Hearing other = hearingOf(member);
         if (!other.lenient().nearlyAsQuickAs(evenDisk(own, own), lineDiscount())) {
             return other.lenient().explain(own, ownName);
-        } else if (robbed(member)) {
-            return other.stolenPercent() + "% of its time is withheld";
         }
         return other.resting().isEmpty() ? "" : "when it last led, " + other.resting();
     }

@@ -53,11 +53,15 @@ final class Successions implements Observer {
                 SimServer.AMPLE_MEMORY,
                 Tuning.DEFAULT.withRouting(2, 0, 0),
                 cluster -> cluster.observe(this));
-        talkers = fleet.team("talk", 3 * hosts, fleet.hosts).rate(0, 0.9 * perSecond).rate(seconds, 0);
+        talkers = fleet.team("talk", 3 * hosts, fleet.hosts)
+                .rate(0, 0.9 * perSecond)
+                .rate(seconds, 0);
         assets = fleet.team("asset", assetCount, fleet.hosts);
         fleet.team("probe", hosts, fleet.hosts).rate(0, 0.1 * perSecond).rate(seconds, 0).receivers = assets;
         fleet.start();
-        fleet.cluster.servers().forEach(server -> fleet.cluster.network().slowHandshakes(server.machine(), HANDSHAKE_NANOS));
+        fleet.cluster
+                .servers()
+                .forEach(server -> fleet.cluster.network().slowHandshakes(server.machine(), HANDSHAKE_NANOS));
         fleet.cluster.network().tap((_, _, frame, bytes) -> {
             briefedBytes += frame instanceof GroupFrame.Briefing ? bytes : 0;
             return true;
@@ -79,7 +83,9 @@ final class Successions implements Observer {
 
     List<Integer> depots() {
         Topology topology = fleet.cluster.topology();
-        return topology.depots().stream().filter(depot -> !topology.district(depot).isEmpty()).toList();
+        return topology.depots().stream()
+                .filter(depot -> !topology.district(depot).isEmpty())
+                .toList();
     }
 
     SimServer leader(int depot) {
@@ -88,7 +94,10 @@ final class Successions implements Observer {
 
     SimServer member(int depot, int place) {
         String name = fleet.cluster.topology().members(depot).get(place);
-        return fleet.cluster.servers().stream().filter(server -> server.machine().name().equals(name)).findAny().orElseThrow();
+        return fleet.cluster.servers().stream()
+                .filter(server -> server.machine().name().equals(name))
+                .findAny()
+                .orElseThrow();
     }
 
     /** The roster puts the member in that place first. */
@@ -103,8 +112,10 @@ final class Successions implements Observer {
         List<String> members = new ArrayList<>(fleet.cluster.topology().members(depot));
         Map<SimServer, Long> busy = fleet.depotsLed();
         SimServer newcomer = fleet.cluster.servers().stream()
-                .filter(server -> !busy.containsKey(server) && !members.contains(server.machine().name()))
-                .filter(server -> server.machine().region().equals(leader(depot).machine().region()))
+                .filter(server -> !busy.containsKey(server)
+                        && !members.contains(server.machine().name()))
+                .filter(server ->
+                        server.machine().region().equals(leader(depot).machine().region()))
                 .findFirst()
                 .orElseThrow();
         members.set(0, newcomer.machine().name());
@@ -114,15 +125,20 @@ final class Successions implements Observer {
 
     @SuppressWarnings("unchecked")
     private void order(int depot, List<String> members) {
-        var roster = (GroupContext<RosterRecord>) fleet.cluster.leader(ClusterMap.ROSTER).orElseThrow().member();
+        var roster = (GroupContext<RosterRecord>)
+                fleet.cluster.leader(ClusterMap.ROSTER).orElseThrow().member();
         ClusterMap.Group next = fleet.cluster.topology().group(depot).movingTo(members);
-        roster.env().execute(() -> roster.propose(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of())));
+        roster.env()
+                .execute(() -> roster.propose(
+                        new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of())));
     }
 
     /** Over that many seconds from now. It runs for one more, so that their mail arrives. */
     Cost cost(int depot, int seconds, Runnable change) {
         SimServer old = leader(depot);
-        watched = fleet.cluster.topology().district(depot).stream().map(ClusterMap.Host::name).collect(Collectors.toSet());
+        watched = fleet.cluster.topology().district(depot).stream()
+                .map(ClusterMap.Host::name)
+                .collect(Collectors.toSet());
         long began = fleet.now();
         committedAt = began;
         gapNanos = 0;

@@ -307,7 +307,8 @@ public final class Uplinks {
         }
         ClusterMap map = context.topology().map();
         // A handover to a new member waits until the hosts have dialled it.
-        boolean newMember = context.leading() && !members.containsAll(context.topology().members(context.group()));
+        boolean newMember =
+                context.leading() && !members.containsAll(context.topology().members(context.group()));
         members = context.topology().members(context.group());
         if (newMember || bundle != map.bundle() || !Objects.equals(canary, map.canary())) {
             bundle = map.bundle();

@@ -159,7 +159,9 @@ public final class AddressBook {
                 .putInt(reading.pages)
                 .putInt(reading.missesLeft)
                 .putLong(reading.askAt - now));
-        return readings.isEmpty() ? Collections.emptyIterator() : List.of(out.array()).iterator();
+        return readings.isEmpty()
+                ? Collections.emptyIterator()
+                : List.of(out.array()).iterator();
     }
 
     public void mergeReadings(byte[] piece) {
