@@ -47,3 +47,20 @@ These are three alternate runs each, on 32 cores, with that change alone:
 | Its longest wait | 123, 93, 70 | 138, 63, 72 |
 
 In the first run with windows, two parcels took over 400 ms and other mail was slower too. The cause is not known. The parcel and the host's copy still go one after the other.
+
+## On real lines
+
+On 100 servers such a hop still took 1 to 3.6 s, and it set the longest wait of nearly every calm second. So 10 servers, with a tenth of `worst-week.toml`'s load and eight such agents, took turns at four windows for 12 s each.
+The figures are the medians of each one's last 12 to 20 hops, in ms.
+
+| Window, in pieces of 128 KiB | The parcel | The host's copy | A piece's round trip in the parcel | All mail's p99.9, the median second's |
+|---|---|---|---|---|
+| As it was | 500 | 415 | 20 to 50 | 120 |
+| 16 | 390 | 255 | 25 to 60 | 130 |
+| 32 | 375 | 325 | 40 to 110 | 104 |
+| 64 | 345 | 265 | 60 to 300 | 125 |
+
+- **The window hardly left its least,** since round trips vary by more than 10 ms with no queue at all. Now an answer is late only after three times the quickest, or 40 ms more if that is less, and the 10 ms.
+  In the simulator, with half of all packets up to 25 ms late, three seeds took 663 to 879 ms, and had taken 1,372 to 1,416.
+- **Past 16 pieces the line is the limit,** at about 50 MB a second through these machines' tunnels. So the two copies need 0.6 s there, and more on a slow machine. Only a copy that is made while the agent runs would end that.
+- Shrinking only after a whole window of late answers gained little: 936 to 1,352 ms. Credit was not the limit, since a grant reached 4 MB or more within each hop.

@@ -8,6 +8,8 @@ import org.agrona.collections.LongArrayQueue;
  */
 public final class PieceWindow {
     private static final long QUEUE_NANOS = 10_000_000;
+    // A slower path varies more, since it has busy threads and disks on it. That is no queue of pieces.
+    private static final long MOST_JITTER_NANOS = 40_000_000;
     private static final int MOST_PIECES = 32;
 
     private final int least;
@@ -33,7 +35,8 @@ public final class PieceWindow {
         if (!sentNanos.isEmpty()) {
             long took = nanos - sentNanos.removeLong();
             quickestNanos = Math.min(quickestNanos, took);
-            size = Math.clamp(size + (took - quickestNanos <= QUEUE_NANOS ? 1L : -1L), least, MOST_PIECES);
+            long allowedNanos = quickestNanos + Math.min(2 * quickestNanos, MOST_JITTER_NANOS) + QUEUE_NANOS;
+            size = Math.clamp(size + (took <= allowedNanos ? 1L : -1L), least, MOST_PIECES);
         }
     }
 
