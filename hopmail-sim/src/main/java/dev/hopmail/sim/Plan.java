@@ -67,7 +67,8 @@ public record Plan(
                 districtSize == 1 ? 2 : 0,
                 4,
                 0,
-                0);
+                0,
+                Tuning.DEFAULT.leastGapPercent());
         return new Shape(
                 groupSize + dice.between(0, 1),
                 groupSize,

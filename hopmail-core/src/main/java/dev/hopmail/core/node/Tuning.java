@@ -21,6 +21,8 @@ package dev.hopmail.core.node;
  * @param relayServers from how many servers on relays are used
  * @param rehearsalTurns from how many turns a second in a depot that it follows a server that leads none rehearses leading, or 0
  *     for never: see journal/rehearsal.md
+ * @param leastGapPercent how far gaps may shrink while a leader has time to spare, or 100 for not at all: see
+ *     journal/shrinking-gaps.md
  */
 public record Tuning(
         long pointerTtlMillis,
@@ -38,14 +40,19 @@ public record Tuning(
         int addressDepots,
         int relayMillis,
         int relayServers,
-        int rehearsalTurns) {
+        int rehearsalTurns,
+        int leastGapPercent) {
     public static final Tuning DEFAULT = new Tuning(
-            120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64, 2_000);
+            120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64, 2_000, 33);
 
     /** With more, a channel's window would take the gaps for a queue. */
     public static final int MOST_GATHER_MILLIS = 250;
 
     public Tuning withGathering(int millis, int packets) {
+        return withGathering(millis, packets, leastGapPercent);
+    }
+
+    public Tuning withGathering(int millis, int packets, int leastPercent) {
         return new Tuning(
                 pointerTtlMillis,
                 laneIdleMillis,
@@ -62,7 +69,8 @@ public record Tuning(
                 addressDepots,
                 relayMillis,
                 relayServers,
-                rehearsalTurns);
+                rehearsalTurns,
+                leastPercent);
     }
 
     public Tuning withRouting(int leastDepotsForAddresses, int relayGapMillis, int leastServersForRelays) {
@@ -82,7 +90,8 @@ public record Tuning(
                 leastDepotsForAddresses,
                 relayGapMillis,
                 leastServersForRelays,
-                rehearsalTurns);
+                rehearsalTurns,
+                leastGapPercent);
     }
 
     /** Whether a host reads the component of that name. Servers read them all. */

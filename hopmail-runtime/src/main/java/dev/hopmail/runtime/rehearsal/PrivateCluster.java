@@ -142,7 +142,8 @@ final class PrivateCluster {
                 Math.min(2, real.addressDepots()),
                 real.relayMillis(),
                 real.relayServers(),
-                0);
+                0,
+                real.leastGapPercent());
     }
 
     void startHost(int number) {

@@ -71,7 +71,8 @@ final class KeptCluster implements AutoCloseable {
                 usual.addressDepots(),
                 usual.relayMillis(),
                 usual.relayServers(),
-                usual.rehearsalTurns());
+                usual.rehearsalTurns(),
+                usual.leastGapPercent());
     }
 
     private Network network(String name) {
