@@ -4,9 +4,8 @@ import dev.hopmail.core.node.Tuning;
 
 /**
  * How far apart a leader's links keep their packets of mail, so that frames share them. Up to a rate of packets that costs
- * little, nothing waits. Past it, the gaps grow so as to hold that rate, until they use up the operator's budget. A
- * leader with many links whose thread is full stretches them further, since mail would otherwise wait for seconds. See
- * journal/cadence.md and journal/stretched-gaps.md.
+ * little, nothing waits. Past it, the usual gaps grow so as to hold that rate, until they use up the operator's budget.
+ * {@link GapScale} then shortens or stretches them, by how busy the leader is. See journal/cadence.md.
  */
 public final class Gathering {
     // Of the budget. A host's answer takes its timers' turns along, so their own gap is half as long again, and seldom
@@ -23,46 +22,64 @@ public final class Gathering {
     /** A busy leader's bursts are about this far apart anyway. */
     private static final long LEAST_GAP_NANOS = 2_000_000;
 
-    /** Of its thread's time. Past this, a leader's hosts soon hold their timers back. */
-    private static final double FULL = 0.85;
-
     private static final double MOST_STRETCH = 3;
-
-    // At each review. The whole stretch comes in a second, and goes in eleven.
-    private static final double LENGTHENING = 1.25;
-    private static final double SHORTENING = 0.98;
+    /** What a packet costs a leader's thread, in frames. */
+    private static final double PACKET_FRAMES = 2;
 
     /** Links of one kind. */
     private final class Links {
         private final long mostNanos;
+        private int count;
         private long frames;
+        private long givenNanos;
         private double framesPerSecond;
+        private double meanGivenNanos;
+        private double scaled = 1;
         private long gapNanos;
-        private double stretched = 1;
+        private long unshortenedNanos;
 
         Links(double share) {
             mostNanos = (long) (share * tuning.gatherMillis() * 1e6);
         }
 
-        /** A link's packets are then as far apart as its frames are, plus the gap. */
+        long give(long nanos) {
+            frames++;
+            givenNanos += nanos;
+            return nanos;
+        }
+
         void review(int links, long elapsedNanos) {
+            count = links;
             framesPerSecond += (frames * 1e9 / elapsedNanos - framesPerSecond) / 2;
+            meanGivenNanos = (double) givenNanos / Math.max(1, frames);
             frames = 0;
-            double nanosForEachPacket = 1e9 / tuning.gatherPackets();
+            givenNanos = 0;
             // A few busy links already have full packets, so longer gaps would save them nothing.
-            stretched = links * nanosForEachPacket > mostNanos ? stretch : 1;
-            double wanted = links * (stretched * nanosForEachPacket - 1e9 / Math.max(1, framesPerSecond));
-            long gap = (long) Math.min(wanted, stretched * mostNanos);
-            gapNanos = gap < LEAST_GAP_NANOS ? 0 : gap;
+            boolean many = links * 1e9 / tuning.gatherPackets() > mostNanos;
+            scaled = many ? scale.times() : Math.min(1, scale.times());
+            gapNanos = gapAt(scaled);
+            unshortenedNanos = gapAt(Math.max(1, scaled));
+        }
+
+        /** A link's packets are then as far apart as its frames are, plus the gap. */
+        private long gapAt(double times) {
+            double wanted = count * (times * 1e9 / tuning.gatherPackets() - 1e9 / Math.max(1, framesPerSecond));
+            long gap = (long) Math.min(wanted, times * mostNanos);
+            return gap < LEAST_GAP_NANOS ? 0 : gap;
+        }
+
+        /** In frames a second. */
+        double costAt(double gap) {
+            return framesPerSecond * (1 + PACKET_FRAMES / (1 + gap / 1e9 * framesPerSecond / Math.max(1, count)));
         }
     }
 
     private final Tuning tuning;
+    private final GapScale scale = new GapScale();
     private final Links uplinks;
     private final Links trunks;
     private long reviewedAt;
     private long busyNanosThen;
-    private double stretch = 1;
 
     public Gathering(Tuning tuning, long now) {
         this.tuning = tuning;
@@ -71,21 +88,23 @@ public final class Gathering {
         reviewedAt = now;
     }
 
-    /** Counts a letter for a host, and gives the gap that it may wait for. */
-    public long delivering() {
-        uplinks.frames++;
-        return uplinks.gapNanos;
+    /** Counts a letter for a host, and gives the gap that it may wait for. {@code leastNanos} is as in {@code HostFrame.LeastGap}. */
+    public long delivering(long leastNanos) {
+        return uplinks.give(uplinkNanos(leastNanos));
     }
 
     /** Counts a frame for another group, and gives the gap that it may wait for. */
     long sending() {
-        trunks.frames++;
-        return trunks.gapNanos;
+        return trunks.give(trunks.gapNanos);
     }
 
-    /** The gap that its hosts' timers' turns may wait for. */
-    public long timerNanos() {
-        return (long) (uplinks.gapNanos * TIMER_SHARE / DELIVERY_SHARE);
+    /** The gap that such a host's timers' turns may wait for. */
+    public long timerNanos(long leastNanos) {
+        return (long) (uplinkNanos(leastNanos) * TIMER_SHARE / DELIVERY_SHARE);
+    }
+
+    private long uplinkNanos(long leastNanos) {
+        return Math.max(uplinks.gapNanos, Math.min(uplinks.unshortenedNanos, leastNanos));
     }
 
     /** The gap that frames from other groups may wait for too. */
@@ -95,7 +114,17 @@ public final class Gathering {
 
     /** The least time between batches that is small beside those gaps. */
     long batchNanos() {
-        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, (long) (uplinks.stretched * MOST_BATCH_NANOS));
+        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, (long) (uplinks.scaled * MOST_BATCH_NANOS));
+    }
+
+    /** About how much of the leader's work it would still have if it shortened no gap. The rest is spare time. */
+    public double neededShare() {
+        if (scale.times() >= 1) {
+            return 1;
+        }
+        double needed = uplinks.costAt(uplinks.unshortenedNanos) + trunks.costAt(trunks.unshortenedNanos);
+        double spent = uplinks.costAt(uplinks.meanGivenNanos) + trunks.costAt(trunks.meanGivenNanos);
+        return spent > needed ? needed / spent : 1;
     }
 
     boolean reviewDue(long now) {
@@ -104,10 +133,14 @@ public final class Gathering {
 
     /** {@code busyNanos} is as {@code Env.busyNanos}, and {@code strained} as {@link Service#strained}. */
     void review(long now, long busyNanos, boolean strained, int hosts, int groups) {
-        boolean full = strained || busyNanos - busyNanosThen > FULL * (now - reviewedAt);
+        double busy = strained ? 1 : (double) (busyNanos - busyNanosThen) / (now - reviewedAt);
         busyNanosThen = busyNanos;
-        double most = Math.clamp((double) Tuning.MOST_GATHER_MILLIS / tuning.gatherMillis(), 1, MOST_STRETCH);
-        stretch = Math.clamp(stretch * (full ? LENGTHENING : SHORTENING), 1, most);
+        // Time that was spare without gaps says nothing of a load that needs them, as after an election or in a surge.
+        boolean gaps = uplinks.unshortenedNanos > 0 || trunks.unshortenedNanos > 0;
+        scale.review(
+                busy,
+                gaps ? Math.clamp(tuning.leastGapPercent(), 1, 100) / 100.0 : 1,
+                Math.clamp((double) Tuning.MOST_GATHER_MILLIS / tuning.gatherMillis(), 1, MOST_STRETCH));
         uplinks.review(hosts, now - reviewedAt);
         trunks.review(groups, now - reviewedAt);
         reviewedAt = now;

@@ -131,6 +131,11 @@ final class DepotClock {
         return lead == null ? 0 : lead.mostMicros - lead.leastMicros;
     }
 
+    /** Of the members' last answers, or 0. It is the line's own, since they are seldom all busy at once. */
+    long quickestRoundTripMicros() {
+        return leads.keySet().stream().mapToLong(this::roundTripMicros).min().orElse(0);
+    }
+
     /** What is added to the host's own clock. */
     long correctionMicros() {
         long own = env.micros();

@@ -71,6 +71,7 @@ final class DepotLinks {
     }
 
     private final Env env;
+    private final GapOffer gapOffer;
     private final List<String> seeds;
     private final Seen seen;
     private final Code code;
@@ -122,6 +123,7 @@ final class DepotLinks {
             Runnable onCodeReady) {
         this.env = env;
         this.clock = new DepotClock(env, () -> env.execute(this::askForTime));
+        this.gapOffer = new GapOffer(env.nanos());
         this.seeds = seeds;
         this.seen = seen;
         this.code = code;
@@ -272,6 +274,7 @@ final class DepotLinks {
 
     void uplinkIs(Link link) {
         uplink = link;
+        gapOffer.sessionBegins();
         servedBy = depotAt(link);
         // The new leader expects a beat soon, and the old one should not take the host for stranded.
         lines.stream().filter(line -> line.quiet).forEach(line -> line.restBeats = 0);
@@ -510,6 +513,10 @@ final class DepotLinks {
         borrowClocksIfUnchecked();
         boolean wantsTime = clock.wantsTime(metered);
         Line leader = answeringLeader();
+        gapOffer.beat(env.nanos());
+        if (busy && !metered && leader != null && leader.link != null) {
+            gapOffer.tell(leader.link, 1_000 * clock.quickestRoundTripMicros());
+        }
         for (Line line : lines) {
             if (line.putOff && leader == null) {
                 dial(line);

@@ -96,6 +96,13 @@ public sealed interface HostFrame extends Frame {
     @Tag(78)
     record Ping(long nanos) implements HostFrame {}
 
+    /** Its leader may shorten the gaps between its packets to this. Without such word in a session, it shortens none. */
+    @Tag(247)
+    @Since(LeastGap.LEVEL)
+    record LeastGap(long nanos) implements HostFrame, Control {
+        public static final int LEVEL = 9;
+    }
+
     /** The host obeys the holds with that digest, and its disk has them unless it has failed. */
     @Tag(108)
     @Since(8)

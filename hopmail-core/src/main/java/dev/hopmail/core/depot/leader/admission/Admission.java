@@ -147,7 +147,7 @@ public final class Admission {
                 session.turnsApplied,
                 closed ? 0 : session.turnWindow,
                 ping,
-                context.gathering().timerNanos(),
+                context.gathering().timerNanos(session.leastGapNanos),
                 agents);
     }
 

@@ -85,6 +85,8 @@ public final class HostSession {
     public long timerWeight;
     /** What its last pulse granted. */
     public int turnWindow = Integer.MAX_VALUE;
+    /** As in {@code HostFrame.LeastGap}. */
+    public long leastGapNanos = Long.MAX_VALUE;
 
     /** It must be the next that is added to {@code all}. */
     HostSession(String host, ActiveSet<HostSession> all, FrameDraft delivery, GroupContext<?> context, Traits traits) {
@@ -188,7 +190,7 @@ public final class HostSession {
     /** Sends {@link #delivery}, which holds an agent's letter, with the link's next packet. */
     void sendLetter() {
         if (uplink != null && inSession()) {
-            uplink.link.sendSpaced(delivery, context.gathering().delivering());
+            uplink.link.sendSpaced(delivery, context.gathering().delivering(leastGapNanos));
         }
     }
 }

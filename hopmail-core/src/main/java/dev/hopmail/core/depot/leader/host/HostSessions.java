@@ -107,6 +107,7 @@ public final class HostSessions {
             session.turnsReceived = 0;
             session.turnsPulsed = 0;
             session.turnsApplied = 0;
+            session.leastGapNanos = Long.MAX_VALUE;
             session.welcomed = false;
             session.wake();
             greet(session);
