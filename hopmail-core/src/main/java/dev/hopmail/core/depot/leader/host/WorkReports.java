@@ -47,8 +47,9 @@ public final class WorkReports {
         busyNanos += worked;
         // A cold server's load will pass by itself, so it is at most too busy to be given hosts.
         int most = context.env().warmingUp() ? DistrictFrame.Work.CALM : 100;
+        long needed = (long) (worked * context.gathering().neededShare());
         DistrictFrame.Work work =
-                new DistrictFrame.Work(Math.clamp(100 * worked / elapsed, 0, most), behind, readHosts(elapsed));
+                new DistrictFrame.Work(Math.clamp(100 * needed / elapsed, 0, most), behind, readHosts(elapsed));
         Topology topology = context.topology();
         if (depots != topology.depots().size()
                 || !moving.equals(topology.movingHosts())
