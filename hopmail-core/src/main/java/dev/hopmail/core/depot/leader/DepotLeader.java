@@ -527,6 +527,7 @@ public final class DepotLeader implements DepotEvents {
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, this::sessionBegan));
                 }
             }
+            case HostFrame.LeastGap(long nanos) -> session.leastGapNanos = nanos;
             case HostFrame.HoldsSynced(long digest) -> session.holds.synced(digest);
             case HostFrame.Turned _ -> throw new IllegalStateException("a turn is read in place");
             case HostFrame.Failed failure -> {
