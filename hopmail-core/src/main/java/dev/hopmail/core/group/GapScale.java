@@ -12,7 +12,7 @@ final class GapScale {
     /** The shorter its gaps, the more time it keeps in hand: 10% more at a half, and 17% at a third. */
     private static final double RESERVE = 0.15;
 
-    /** No load falls faster than its gaps grow, and it is at most 1. So under 2 / {@link #FULL}, no step is answered by a larger one. */
+    /** Twice the gaps take at most a fifth off the load, so no step overshoots. */
     private static final double GAIN = 2.2;
 
     /** At each review. A full thread undoes in half a second what takes eleven. */

@@ -34,7 +34,7 @@ public final class Gathering {
         private long givenNanos;
         private double framesPerSecond;
         private double meanGivenNanos;
-        private double scaled = 1;
+        private double stretched = 1;
         private long gapNanos;
         private long unshortenedNanos;
 
@@ -54,18 +54,18 @@ public final class Gathering {
             meanGivenNanos = (double) givenNanos / Math.max(1, frames);
             frames = 0;
             givenNanos = 0;
+            double nanosForEachPacket = 1e9 / tuning.gatherPackets();
             // A few busy links already have full packets, so longer gaps would save them nothing.
-            boolean many = links * 1e9 / tuning.gatherPackets() > mostNanos;
-            scaled = many ? scale.times() : Math.min(1, scale.times());
-            gapNanos = gapAt(scaled);
-            unshortenedNanos = gapAt(Math.max(1, scaled));
+            boolean many = links * nanosForEachPacket > mostNanos;
+            stretched = many ? Math.max(1, scale.times()) : 1;
+            // A link's packets are then as far apart as its frames are, plus the gap.
+            double wanted = links * (stretched * nanosForEachPacket - 1e9 / Math.max(1, framesPerSecond));
+            unshortenedNanos = worthwhile(Math.min(wanted, stretched * mostNanos));
+            gapNanos = worthwhile(unshortenedNanos * Math.min(1, scale.times()));
         }
 
-        /** A link's packets are then as far apart as its frames are, plus the gap. */
-        private long gapAt(double times) {
-            double wanted = count * (times * 1e9 / tuning.gatherPackets() - 1e9 / Math.max(1, framesPerSecond));
-            long gap = (long) Math.min(wanted, times * mostNanos);
-            return gap < LEAST_GAP_NANOS ? 0 : gap;
+        private static long worthwhile(double gap) {
+            return gap < LEAST_GAP_NANOS ? 0 : (long) gap;
         }
 
         /** In frames a second. */
@@ -114,7 +114,7 @@ public final class Gathering {
 
     /** The least time between batches that is small beside those gaps. */
     long batchNanos() {
-        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, (long) (uplinks.scaled * MOST_BATCH_NANOS));
+        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, (long) (uplinks.stretched * MOST_BATCH_NANOS));
     }
 
     /** About how much of the leader's work it would still have if it shortened no gap. The rest is spare time. */

@@ -26,7 +26,7 @@ final class WeakLeaderTest {
                 HOSTS_EACH,
                 Capacity.UNLIMITED,
                 SimServer.AMPLE_MEMORY,
-                Tuning.DEFAULT.withGathering(80, 750));
+                Tuning.DEFAULT.withGathering(80, 750, 100));
         Team all = fleet.team("all", 10 * fleet.hosts.size(), fleet.hosts);
         all.relays = 1;
         all.rate(0, 40 * fleet.hosts.size()).rate(22, 0);
