@@ -33,7 +33,7 @@ final class GatheringTest {
                     HOSTS_EACH,
                     Capacity.UNLIMITED,
                     SimServer.AMPLE_MEMORY,
-                    Tuning.DEFAULT.withGathering(budgetMillis, FREE_PACKETS));
+                    Tuning.DEFAULT.withGathering(budgetMillis, FREE_PACKETS, 100));
             all = fleet.team("all", 4 * DEPOTS * HOSTS_EACH, fleet.hosts);
             all.rate(0, DEPOTS * rateEach).rate(5, 0);
             fleet.start();

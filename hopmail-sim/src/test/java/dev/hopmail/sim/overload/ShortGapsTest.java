@@ -6,20 +6,20 @@ import static org.assertj.core.api.Assertions.within;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
+import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.util.HashMap;
-import java.util.LongSummaryStatistics;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import dev.hopmail.sim.cluster.SimHost;
-import dev.hopmail.sim.world.SimNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader spends its spare time on shorter gaps, and on nothing that a line, a host or the planner would regret. */
 final class ShortGapsTest {

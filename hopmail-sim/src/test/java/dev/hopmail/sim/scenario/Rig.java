@@ -148,7 +148,8 @@ final class Rig {
         return new Rig(
                 6,
                 2,
-                new Tuning(1_000, 200, 1_000, 2, 1_500, 2_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64, 0, 33));
+                new Tuning(
+                        1_000, 200, 1_000, 2, 1_500, 2_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64, 0, 33));
     }
 
     /** For long queues, which the usual pace of snapshots would have the simulator copy again and again. */
