@@ -22,6 +22,7 @@ public enum Counter {
     HOPS("Changes of host"),
     HOPS_BETWEEN_DEPOTS("Changes of host that moved a mailbox to another depot"),
     HOPS_FAILED("Hops refused"),
+    HOPS_HELD("Hops that waited for a silent depot or district"),
     TAIL_PIECES("Pieces of mail fetched from the depots where hopping agents had left it"),
     POINTERS_FOLLOWED("Forwarding pointers followed by mail"),
     POINTERS_EXPIRED("Forwarding pointers removed"),

@@ -24,6 +24,7 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -338,7 +339,9 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public Grant grant(Grant usual) {
-        return Objects.requireNonNull(leader).grant(usual);
+        Grant grant = leader == null ? usual : leader.grant(usual);
+        boolean silent = leader == null || leader.districtSilent();
+        return silent && context.env().levels().has(Feature.SILENT_DISTRICTS) ? grant.withoutHops() : grant;
     }
 
     @Override

@@ -5,6 +5,7 @@ package dev.hopmail.core.flow;
  *
  * @param mailBytes the {@linkplain Credits credit} of the group that it is sent to
  * @param hops the parcels on the way at which a hop must wait. New, rescued and drained agents have nowhere to wait.
+ *     At 0 no hop leaves, and rescued and drained agents go elsewhere
  * @param largestParcel the footprint of the largest agent that it has memory for
  * @param largestBacklog how much more it has disk for, if that is mail
  * @param held roughly what a depot holds, and so takes from the other groups on each of its servers
@@ -27,6 +28,11 @@ public record Grant(int mailBytes, int hops, long largestParcel, long largestBac
     /** Slows hops, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */
     public Grant withHops(int most) {
         return new Grant(mailBytes, Math.clamp(most, 1, hops), largestParcel, largestBacklog, held);
+    }
+
+    /** For a depot whose hosts may be gone. */
+    public Grant withoutHops() {
+        return new Grant(mailBytes, 0, largestParcel, largestBacklog, held);
     }
 
     public Grant withLargestParcel(long footprint, long backlog) {

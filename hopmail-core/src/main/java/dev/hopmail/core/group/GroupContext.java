@@ -105,6 +105,11 @@ public interface GroupContext<R> {
     /** As {@link #reachable}, but with no guessing. Whenever this becomes true, the service hears of a new leader. */
     boolean connected(int group);
 
+    /** As {@link #connected}, unless it has said nothing for a moment since it was sent mail or a parcel. That is only an early guess. */
+    default boolean answers(int group) {
+        return connected(group);
+    }
+
     /** The groups whose leaders and this one have not been hearing each other for some seconds. */
     List<ClusterMap.Group> outOfReach();
 

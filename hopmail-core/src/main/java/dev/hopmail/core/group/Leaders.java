@@ -27,6 +27,8 @@ final class Leaders {
     private static final long ANNOUNCE_NANOS = 1_000_000_000;
 
     private static final long STALE_NANOS = 2_500_000_000L;
+    // A wrong guess holds hops only until the next frame comes. See journal/silent-regions.md.
+    private static final long SILENT_NANOS = 200_000_000;
     private static final long SEARCH_NANOS = 150_000_000;
     // Longer than an election. It counts ticks, so that a pause of this process is not blamed on the others.
     private static final int APART_TICKS = 400;
@@ -163,6 +165,9 @@ final class Leaders {
         Leader leader = leaders.get(group);
         if (leader != null && !(frame.expendable() && peers.backlogBytes(leader.peer) > MOST_BACKLOG_BYTES)) {
             transmit(leader.peer, frame, gapFor(leader, frame));
+            if (frame.wantsAnswer()) {
+                peers.asked(leader.peer);
+            }
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
@@ -195,6 +200,11 @@ final class Leaders {
     boolean connected(int group) {
         Leader leader = leaders.get(group);
         return leader != null && leader.confirmed;
+    }
+
+    boolean answers(int group) {
+        Leader leader = leaders.get(group);
+        return leader != null && leader.confirmed && peers.overdueNanos(leader.peer) < SILENT_NANOS;
     }
 
     List<ClusterMap.Group> outOfReach() {

@@ -831,6 +831,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public boolean answers(int target) {
+        return target == group || leaders.answers(target);
+    }
+
+    @Override
     public List<ClusterMap.Group> outOfReach() {
         return leaders.outOfReach();
     }
@@ -916,7 +921,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (serves) {
             leaders.lead();
             crossCheck.lead();
-            leaders.tick(List.of(), Grant.USUAL, load());
+            leaders.tick(List.of(), service.grant(Grant.USUAL), load());
             service.lead();
         } else if (served) {
             service.follow();

@@ -32,6 +32,9 @@ public final class Peers {
         private long heardAt;
         private long unansweredSince = NEVER;
         private long linkUnansweredSince = NEVER;
+        /** The same as {@link #unansweredSince}, for frames that {@linkplain Frame#wantsAnswer want an answer}. */
+        private long askedAt = NEVER;
+
         private long redialAt;
         private long redialNanos;
 
@@ -122,6 +125,18 @@ public final class Peers {
         return now - peer.heardAt;
     }
 
+    /** It has just been sent a frame that {@linkplain Frame#wantsAnswer wants an answer}. */
+    void asked(Peer peer) {
+        if (peer.askedAt == NEVER) {
+            peer.askedAt = now;
+        }
+    }
+
+    /** For how long it has said nothing at all, since it was asked something. */
+    long overdueNanos(Peer peer) {
+        return peer.askedAt == NEVER ? 0 : now - peer.askedAt;
+    }
+
     public long backlogBytes(Peer peer) {
         return peer.link == null ? 0 : peer.link.backlogBytes();
     }
@@ -162,6 +177,7 @@ public final class Peers {
             peer.linkUnansweredSince = NEVER;
         }
         peer.unansweredSince = NEVER;
+        peer.askedAt = NEVER;
         peer.redialNanos = 0;
         lastHeard = peer;
         return peer;

@@ -138,7 +138,7 @@ public interface Service<R> {
         return List.of();
     }
 
-    /** What other groups may send, given what one that keeps up would grant. Only while leading. */
+    /** What other groups may send, given what one that keeps up would grant. Only while leading, or just before {@link #lead}. */
     default Grant grant(Grant usual) {
         return usual;
     }

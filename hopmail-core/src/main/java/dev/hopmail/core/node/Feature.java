@@ -47,6 +47,8 @@ public enum Feature {
     /** A successor says how it fares, and answers its briefing, which has the leaders and the address book too. Followers name their leader. */
     ANSWERED_BRIEFINGS(9),
 
+    /** A depot grants no hops at all while most of its hosts are silent. */
+    SILENT_DISTRICTS(9),
     /** Long lists travel as changes and in pages. */
     BOUNDED_LISTS(9);
 

@@ -44,6 +44,11 @@ public interface Frame {
         return false;
     }
 
+    /** Whether the group that it goes to soon says something back, so that silence after it is a bad sign. */
+    default boolean wantsAnswer() {
+        return false;
+    }
+
     default Priority priority() {
         return Priority.ORDINARY;
     }

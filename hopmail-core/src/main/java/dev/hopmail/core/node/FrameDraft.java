@@ -44,6 +44,12 @@ public final class FrameDraft extends Preencoded implements Frame {
         return patient;
     }
 
+    /** Only mail is impatient. */
+    @Override
+    public boolean wantsAnswer() {
+        return !patient;
+    }
+
     @Override
     public Priority priority() {
         return priority;

@@ -40,6 +40,11 @@ public sealed interface ParcelFrame extends Frame {
         }
 
         @Override
+        public boolean wantsAnswer() {
+            return true;
+        }
+
+        @Override
         public Priority priority() {
             return alone() ? Priority.ORDINARY : Priority.BULK;
         }

@@ -52,6 +52,20 @@ final class AddressBookTest {
         assertThat(fleet.count(Counter.ADDRESS_PAGES)).isEqualTo(DEPOTS * (DEPOTS - 1));
     }
 
+    /** A hop brings lanes to a depot that has no hints of their senders. */
+    @Test
+    void sweepsGoByTheAddressBook() {
+        Fleet fleet = fleet(DEPOTS, DEPOTS, _ -> {});
+        Team meters = fleet.team("meter", 1_200, fleet.hosts).rate(0, 200).rate(3, 0);
+        meters.receivers = fleet.team("roam", 60, fleet.hosts).rate(0, 30).rate(4, 0);
+        meters.receivers.receivers = fleet.team("other", 600, fleet.hosts);
+        meters.receivers.hopNanos = 3 * World.SECOND;
+        fleet.start();
+        fleet.runTo(36);
+        assertThat(fleet.count(Counter.LANES_FORGOTTEN)).isGreaterThan(400);
+        assertThat(fleet.count(Counter.SWEEP_LOOKUPS)).isZero();
+    }
+
     @Test
     void fewDepotsKeepNoAddressBooks() {
         Fleet fleet = started(DEPOTS + 1, 0, _ -> {});

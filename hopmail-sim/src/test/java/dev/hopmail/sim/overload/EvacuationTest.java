@@ -75,6 +75,21 @@ class EvacuationTest {
     }
 
     @Test
+    void aRescueSparesADepotThatIsBehind() {
+        Fleet fleet = new Fleet(4, 8, Fleet.CAPACITY);
+        Team all = fleet.team("all", 2_000, List.of(FULL));
+        List<String> strained = fleet.hosts.subList(6, 8);
+        fleet.team("idle", 4_000, strained);
+        fleet.team("busy", 200, strained).rate(0, 20_000).rate(3, 0);
+        fleet.start();
+        fleet.runTo(2);
+        fleet.cluster.host(FULL).machine().kill();
+
+        assertThat(millisToEmpty(fleet, all)).isLessThan(1_000);
+        assertThat(spread(fleet, all).subList(6, 8)).containsOnly(0L);
+    }
+
+    @Test
     void jitterDoesNotHoldALargeDrainBack() {
         Fleet fleet = new Fleet(3, 6, QUICK);
         Team all = fleet.team("all", 25_000, List.of(FULL));

@@ -66,7 +66,9 @@ final class Talker implements Agent {
 
     private void planHop(Turn turn, Team team) {
         if (team.hopNanos > 0 && fleet.now() < team.end()) {
-            long wait = dice.between(team.hopNanos / 2, team.hopNanos * 3 / 2);
+            long wait = team.hopsAnyTime
+                    ? dice.around(team.hopNanos)
+                    : dice.between(team.hopNanos / 2, team.hopNanos * 3 / 2);
             turn.setTimer("hop", Duration.ofNanos(Math.max(0, -fleet.now()) + wait));
         }
     }

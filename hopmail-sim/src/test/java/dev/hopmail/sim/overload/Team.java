@@ -20,6 +20,9 @@ final class Team {
     int relays;
 
     long hopNanos;
+    /** Whether a hop is as likely at any moment, as in the bench. Otherwise none comes within half of {@link #hopNanos}. */
+    boolean hopsAnyTime;
+
     long workNanos;
     int payloadBytes = 100;
     int stateBytes;

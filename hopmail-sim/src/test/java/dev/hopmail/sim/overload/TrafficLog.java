@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Follows the committed turns of {@link Talker}s, and checks that no message is repeated or overtaken. */
 final class TrafficLog implements Observer {
@@ -26,7 +28,11 @@ final class TrafficLog implements Observer {
         }
     }
 
-    private record Applied(Team from, long due, long at) {}
+    record Applied(Team from, String sender, String receiver, long due, long at) {
+        double millis() {
+            return (at - due) / 1e6;
+        }
+    }
 
     private final Fleet fleet;
     private final Map<String, Long> lastTurns = new HashMap<>();
@@ -53,7 +59,7 @@ final class TrafficLog implements Observer {
             finished.add(agent);
         }
         if (!note.sender.isEmpty()) {
-            applied.add(new Applied(fleet.teamOf(note.sender), note.due, fleet.now()));
+            applied.add(new Applied(fleet.teamOf(note.sender), note.sender, agent, note.due, fleet.now()));
             Integer last = lastNumbers.put(List.of(note.sender, agent), note.number);
             if (last != null && last >= note.number) {
                 fleet.world.fail(new Violation("SenderOrder", agent + " applied " + note + " after number " + last));
@@ -66,6 +72,16 @@ final class TrafficLog implements Observer {
         return IntStream.range(0, team.size)
                 .filter(i -> host.equals(ranOn.get(team.agent(i))))
                 .count();
+    }
+
+    /** The host on which that agent last ran a turn. */
+    String hostOf(String agent) {
+        return Objects.requireNonNull(ranOn.get(agent));
+    }
+
+    /** The messages that fell due between two seconds, and have been applied. */
+    Stream<Applied> dueBetween(int from, int to) {
+        return applied.stream().filter(each -> within(each.due, from, to));
     }
 
     /** Messages that are committed at their senders and not yet applied. */
@@ -103,14 +119,14 @@ final class TrafficLog implements Observer {
     }
 
     double perMille(int share, Team team, int from, int to) {
-        long[] latencies = applied.stream()
-                .filter(each -> each.from == team && within(each.due, from, to))
-                .mapToLong(each -> each.at - each.due)
-                .sorted()
-                .toArray();
-        return latencies.length == 0
+        return perMille(share, dueBetween(from, to).filter(each -> each.from == team));
+    }
+
+    static double perMille(int share, Stream<Applied> messages) {
+        double[] millis = messages.mapToDouble(Applied::millis).sorted().toArray();
+        return millis.length == 0
                 ? Double.NaN
-                : latencies[(int) Math.min(latencies.length - 1L, (long) latencies.length * share / 1000)] / 1e6;
+                : millis[(int) Math.min(millis.length - 1L, (long) millis.length * share / 1000)];
     }
 
     private static boolean within(long time, int from, int to) {

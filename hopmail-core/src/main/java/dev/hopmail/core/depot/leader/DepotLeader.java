@@ -712,6 +712,10 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
+    public boolean districtSilent() {
+        return rescue.districtSilent();
+    }
+
     public List<String> hostsDown() {
         return rescue.hostsDown();
     }

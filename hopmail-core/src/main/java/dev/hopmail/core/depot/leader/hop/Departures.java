@@ -31,7 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides each hop that was asked for: go now, wait for unfinished work, credit or the home, or fail. */
+/** Decides each hop that was asked for: go now, wait for unfinished work, a silent district, credit or the home, or fail. */
 public final class Departures implements Reviewer {
     private static final String NO_MEMORY =
             "its depot has no memory for an agent of this size, or no disk for its mail";
@@ -187,6 +187,9 @@ public final class Departures implements Reviewer {
             fail(agent, hostName, NO_MEMORY);
             return null;
         }
+        if (isSilent(host)) {
+            return new Reason(Kind.SILENCE, host.depot());
+        }
         if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
             return forRoom(agent, host);
         }
@@ -281,6 +284,13 @@ public final class Departures implements Reviewer {
             return "it is down";
         }
         return context.reachable(host.depot()) ? null : "its depot is out of reach";
+    }
+
+    /** Whether that host's depot, or most of its district, has just fallen silent. A parcel could not be called back. */
+    boolean isSilent(ClusterMap.Host host) {
+        int depot = host.depot();
+        return depot != context.group()
+                && (!context.answers(depot) || context.grantFrom(depot).hops() == 0);
     }
 
     boolean isDown(ClusterMap.Host host) {
@@ -386,7 +396,9 @@ public final class Departures implements Reviewer {
         AgentSession stay = (AgentSession) agent.session;
         Reason reason = stay == null || stay.leaving ? null : decide(agent);
         if (stay != null && reason != null) {
-            waiting.put(agent, reason);
+            if (waiting.put(agent, reason) && reason.kind() == Kind.SILENCE) {
+                context.count(Counter.HOPS_HELD);
+            }
             // The queues come round to every hop, so none needs a timer to become overdue.
             var _ = delayOf(agent).waitsFor(awaited(reason), context.env().nanos());
             return;
@@ -402,6 +414,7 @@ public final class Departures implements Reviewer {
             case OWN_WORK -> null;
             case CREDIT, BULKY_CREDIT -> "that host's depot to take more agents";
             case MEMORY -> "memory: that host's depot has none for an agent of this size, or no disk for its mail";
+            case SILENCE -> "that host's district to answer";
             case HOME -> "its home to record where it is";
             case CODE -> "that host to fetch the deployed code";
             case MAP -> "a map that has that host";

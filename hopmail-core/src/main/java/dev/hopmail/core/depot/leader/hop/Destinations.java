@@ -84,7 +84,12 @@ final class Destinations {
     }
 
     private static boolean isLive(ClusterMap.Host host, HostSession session) {
-        return session.inSession() && !host.draining();
+        return answers(session) && !host.draining();
+    }
+
+    /** Neighbours that fail together are declared down one by one, and each death on an agent's way would count against it. */
+    private static boolean answers(HostSession session) {
+        return session.inSession() && session.uplink != null && session.uplink.isHeard();
     }
 
     /** At most once in a tick, and only when an agent needs a host. */
@@ -184,7 +189,12 @@ final class Destinations {
             }
             if (host.depot() != context.group() && lineTo(host).freeBytes() < agent.footprint()) {
                 widest = widest == null || wider(lineTo(host), lineTo(widest)) ? host : widest;
-            } else if (shunned(host) || !shipper.welcomesHop(host.depot())) {
+            } else if (shunned(host)
+                    || isBehind(host)
+                    || !shipper.welcomesHop(host.depot())
+                    || (Boolean.getBoolean("spare")
+                            && host.depot() != context.group()
+                            && context.grantFrom(host.depot()).hops() < Grant.PARCELS)) {
                 lastResort = host;
             } else if (first == null) {
                 first = host;
@@ -235,9 +245,16 @@ final class Destinations {
         return lines.computeIfAbsent(host.depot(), _ -> new LineRoom());
     }
 
+    /** Such a depot grants fewer hops. */
+    private boolean isBehind(ClusterMap.Host host) {
+        return host.depot() != context.group()
+                && context.grantFrom(host.depot()).hops() < Grant.PARCELS;
+    }
+
     private boolean canTake(Resident agent, ClusterMap.Host host) {
-        return (host.depot() != context.group() || hosts.session(host.name()).inSession())
+        return (host.depot() != context.group() || answers(hosts.session(host.name())))
                 && departures.obstacle(host) == null
+                && !departures.isSilent(host)
                 && departures.hasCredit(agent, host, Grant.FORCED_PARCELS);
     }
 

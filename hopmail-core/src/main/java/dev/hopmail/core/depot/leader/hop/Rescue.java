@@ -48,6 +48,7 @@ public final class Rescue {
     private final Returns returns;
     private final Crowding crowding;
     private final Stragglers stragglers;
+    private final DistrictSilence silence;
     private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
     private Iterator<Resident> inherited = Collections.emptyIterator();
@@ -68,6 +69,7 @@ public final class Rescue {
         this.hosts = hosts;
         this.departures = departures;
         watched = new WatchedHosts(context, uplinks, hosts);
+        silence = new DistrictSilence(context, uplinks);
         destinations = new Destinations(context, hosts, departures, shipper);
         rescues = new Evacuation(
                 context,
@@ -160,6 +162,11 @@ public final class Rescue {
         return hostsDown;
     }
 
+    /** See {@link DistrictSilence}. */
+    public boolean districtSilent() {
+        return silence.holds();
+    }
+
     public void tick() {
         ticks++;
         seatInherited();
@@ -213,6 +220,7 @@ public final class Rescue {
             }
         }
         hostsDown = down;
+        silence.tick(unwell);
         rescuing = !dead.isEmpty();
         rescues.tick(dead);
         diversions.tick(missing);

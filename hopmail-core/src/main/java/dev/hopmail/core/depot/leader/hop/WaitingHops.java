@@ -21,6 +21,8 @@ final class WaitingHops<A> {
         /** Apart, or one large agent would hold up the small ones. */
         BULKY_CREDIT,
         MEMORY,
+        /** A sign of life from its host's district. */
+        SILENCE,
         HOME,
         /** Its host's copy of the active bundle. */
         CODE,
@@ -34,13 +36,15 @@ final class WaitingHops<A> {
     private final SequencedMap<A, Reason> reasons = new LinkedHashMap<>();
     private final Map<Reason, SequencedSet<A>> queues = new LinkedHashMap<>();
 
-    /** It keeps its place while its reason stays the same. */
-    void put(A agent, Reason reason) {
-        if (!reason.equals(reasons.get(agent))) {
+    /** It keeps its place while its reason stays the same. Says whether the reason is new. */
+    boolean put(A agent, Reason reason) {
+        boolean changed = !reason.equals(reasons.get(agent));
+        if (changed) {
             remove(agent);
             reasons.put(agent, reason);
             queues.computeIfAbsent(reason, _ -> new LinkedHashSet<>()).add(agent);
         }
+        return changed;
     }
 
     boolean contains(A agent) {

@@ -202,12 +202,15 @@ public final class Router {
     }
 
     /**
-     * Gives the sender instead, if it lives here. A sweep is in no hurry, so it uses a hint that has just lapsed
-     * sooner than cost a home a lookup.
+     * Gives the sender instead, if it lives here. A sweep is in no hurry, so it uses a hint that has just lapsed,
+     * or else the address book, sooner than cost a home a lookup.
      */
     @Nullable
     Resident askMark(Resident receiver, Name sender) {
         Place place = bestPlace(sender, Objects.requireNonNullElse(hints.getEvenIfLapsed(sender), Place.UNKNOWN));
+        if (place.incarnation() == 0) {
+            place = addresses.placeOf(Hints.key(sender));
+        }
         if (place.incarnation() != 0 && place.depot() == context.group()) {
             return state.agent(sender);
         }
