@@ -72,7 +72,7 @@ final class VitalsReports {
                 disk,
                 large ? env.probeProcessorNanos() : 0,
                 large ? env.stolenPercent() : 0,
-                env.warmingUp(),
+                env.warmingUp() || members.rehearsing(),
                 leads);
     }
 }

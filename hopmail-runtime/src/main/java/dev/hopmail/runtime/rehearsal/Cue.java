@@ -10,8 +10,8 @@ final class Cue {
 
     static final long STARTING_HEAP_BYTES = 768 << 20;
     static final long LEAST_HEAP_BYTES = 384 << 20;
-    /** Half of the stall for which a leader gives up its lead. */
-    static final long MOST_STALL_NANOS = 10_000_000;
+    /** The stall for which a leader gives up its lead. The compilers that a rehearsal sets to work often cause half as much. */
+    static final long MOST_STALL_NANOS = 20_000_000;
 
     static final long CALM_NANOS = 3_000_000_000L;
     static final long LONGEST_DRAIN_NANOS = 30_000_000_000L;

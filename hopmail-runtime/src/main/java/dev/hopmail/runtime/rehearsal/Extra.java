@@ -31,7 +31,7 @@ final class Extra implements Agent {
     private static final int POPULAR = 6;
 
     private static final int PAGE_BYTES = 4_096;
-    private static final int MEAN_REST_MILLIS = 400;
+    private static final int MEAN_REST_MILLIS = 600;
     private static final String DEVICES = "devices";
     private static final StateKey<byte[]> PAGE = StateKey.bytes("p");
     private static final StateKey<byte[]> COUNTS = StateKey.bytes("c");

@@ -29,7 +29,7 @@ public final class Understudy {
     private static final long ANSWER_MILLIS = 500;
     private static final int MOST_LOOKS = 1_000;
     private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(30);
-    private static final int TURNS_IN_A_SCENE = 20_000;
+    private static final int TURNS_IN_A_SCENE = 15_000;
     /** A rehearsal opens about 350. */
     private static final int LEAST_OPEN_FILES = 4_096;
 

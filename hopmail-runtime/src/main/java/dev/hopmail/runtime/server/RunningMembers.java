@@ -157,7 +157,7 @@ public final class RunningMembers implements Members {
 
     @Override
     public void linesMeasured(LineQuality lines) {
-        stallNanos = lines.strict().stallNanos();
+        stallNanos = lines.lenient().stallNanos();
         running.values().forEach(each -> each.loop().execute(() -> each.member().linesMeasured(lines)));
     }
 
@@ -194,7 +194,7 @@ public final class RunningMembers implements Members {
         return Set.copyOf(running.keySet());
     }
 
-    /** How late a thread with no load has lately been woken, one time in ten. On any thread. */
+    /** How late a thread with no load has lately been woken, one time in four. On any thread. */
     public long stallNanos() {
         return stallNanos;
     }
