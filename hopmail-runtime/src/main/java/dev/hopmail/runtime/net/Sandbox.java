@@ -5,6 +5,9 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
-/** Threads that log nothing, and whose failures never {@linkplain Halt halt} the process. The threads that they start are its too. */
+/** Threads of low priority that log nothing, and whose failures never {@linkplain Halt halt} the process. The threads that they start are its too. */
 public final class Sandbox {
+    /** Not the lowest, since each collection waits for every running thread to get a core. */
+    private static final int NICE = 10;
+
     private final Group group = new Group();
     private final Map<Long, Long> cpuNanos = new HashMap<>();
 
@@ -74,7 +80,30 @@ public final class Sandbox {
     }
 
     public Thread start(String name, Runnable task) {
-        return Thread.ofPlatform().group(group).name(name).daemon().start(task);
+        boolean fromOutside = here() == null;
+        return Thread.ofPlatform().group(group).name(name).daemon().start(() -> {
+            if (fromOutside) {
+                lowerPriority();
+            }
+            task.run();
+        });
+    }
+
+    /** On Linux that is this thread's alone, and the threads that it starts inherit it. Elsewhere it is the whole process's. */
+    @SuppressWarnings("restricted") // It takes a number, and no address.
+    private static void lowerPriority() {
+        if (!System.getProperty("os.name").equals("Linux")) {
+            return;
+        }
+        Linker linker = Linker.nativeLinker();
+        try {
+            int _ = (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow("nice"),
+                            FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT))
+                    .invokeExact(NICE);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot lower a thread's priority", e);
+        }
     }
 
     /** The first, if any of its threads has had one. */
