@@ -1,6 +1,7 @@
 package dev.hopmail.sim.overload;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
@@ -8,13 +9,16 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.route.Hints;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /** A large cluster whose depots change their leaders when a test says so, and what each change costs. */
@@ -22,21 +26,26 @@ final class Successions implements Observer {
     /** A handshake, which a server works through one after another. */
     private static final long HANDSHAKE_NANOS = 3 * World.MILLI;
 
+    private static final long CALL_GAP_NANOS = 5 * World.MILLI;
     private static final long LATE_MILLIS = 100;
 
     /**
      * Times are in milliseconds.
      *
-     * @param toLead from the order or the fault until another server leads
+     * @param toLead from the order or the fault until it has a new leader
      * @param gap the longest time in which no turn of the district committed
+     * @param worstCall of a client that asks after an agent of the district every few milliseconds
      * @param lookups at all homes
+     * @param pages of address books, which the new leader fetched
      */
-    record Cost(long toLead, long gap, long late, long worst, long lookups, long pages, long briefedKib) {}
+    record Cost(long toLead, long gap, long late, long worst, long worstCall, long lookups, long pages, long briefedKib) {}
 
     final Fleet fleet;
     final Team talkers;
     final Team assets;
+    private final ClientNode client;
     private int second;
+    private long worstCallNanos;
     private Set<String> watched = Set.of();
     private long committedAt;
     private long gapNanos;
@@ -59,6 +68,7 @@ final class Successions implements Observer {
         assets = fleet.team("asset", assetCount, fleet.hosts);
         fleet.team("probe", hosts, fleet.hosts).rate(0, 0.1 * perSecond).rate(seconds, 0).receivers = assets;
         fleet.start();
+        client = fleet.cluster.connect(fleet.cluster.addClientMachine(), Duration.ofMinutes(1));
         fleet.cluster
                 .servers()
                 .forEach(server -> fleet.cluster.network().slowHandshakes(server.machine(), HANDSHAKE_NANOS));
@@ -133,12 +143,32 @@ final class Successions implements Observer {
                         new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of())));
     }
 
-    /** Over that many seconds from now. It runs for one more, so that their mail arrives. */
+    /** Gives its leader that many more hints, of agents that do not exist. */
+    void addHints(int depot, int count) {
+        Hints ballast = new Hints(World.SECOND, 0);
+        new SplittableRandom(depot).longs(count).forEach(key -> ballast.learn(key, depot, 2));
+        var service = fleet.cluster.leader(depot).orElseThrow().service();
+        ballast.pieces().forEachRemaining(piece -> service.briefed(new GroupFrame.Briefing(piece)));
+    }
+
+    private void callUntil(String agent, long end) {
+        long calledAt = fleet.now();
+        var _ = client.inspect(agent).thenRun(() -> worstCallNanos = Math.max(worstCallNanos, fleet.now() - calledAt));
+        if (calledAt < end) {
+            fleet.world.after(CALL_GAP_NANOS, () -> callUntil(agent, end));
+        }
+    }
+
+    /** Over that many seconds. It runs for one before them, and for one after them so that their mail arrives. */
     Cost cost(int depot, int seconds, Runnable change) {
-        SimServer old = leader(depot);
+        long term = fleet.cluster.leader(depot).orElseThrow().member().term();
         watched = fleet.cluster.topology().district(depot).stream()
                 .map(ClusterMap.Host::name)
                 .collect(Collectors.toSet());
+        int host = fleet.hosts.indexOf(watched.stream().sorted().findFirst().orElseThrow());
+        callUntil(talkers.agent(host), fleet.now() + (1 + seconds) * World.SECOND);
+        runFor(1);
+        worstCallNanos = 0;
         long began = fleet.now();
         committedAt = began;
         gapNanos = 0;
@@ -146,7 +176,7 @@ final class Successions implements Observer {
         change.run();
         long lookups = homeLookups();
         int from = second;
-        while (fleet.cluster.leadingServer(depot).orElse(old) == old && fleet.now() < (from + seconds) * World.SECOND) {
+        while (fleet.cluster.leader(depot).map(now -> now.member().term()).orElse(term) == term && fleet.now() < (from + seconds) * World.SECOND) {
             fleet.world.runFor(World.MILLI);
         }
         long toLead = fleet.now() - began;
@@ -157,6 +187,7 @@ final class Successions implements Observer {
                 gapNanos / World.MILLI,
                 fleet.traffic.laterThan(LATE_MILLIS, from, from + seconds),
                 (long) fleet.traffic.worst(talkers, from, from + seconds),
+                worstCallNanos / World.MILLI,
                 homeLookups() - lookups,
                 pages(depot) - pages,
                 briefedBytes >> 10);
