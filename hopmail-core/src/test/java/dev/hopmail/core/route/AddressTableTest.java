@@ -2,7 +2,10 @@ package dev.hopmail.core.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.store.Name;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,23 @@ class AddressTableTest {
         assertThat(table.full()).isFalse();
         assertThat(IntStream.range(0, AGENTS).filter(agent -> table.depotOf(key(agent)) != 1 + agent % 140))
                 .hasSizeLessThan(AGENTS / 5_000);
+    }
+
+    @Test
+    void itsPiecesCarryAllOfItInLittleOverFourBytesAnAgent() {
+        AddressTable table = filled(16 << 20);
+        // So that one depot's run in each shard needs several pieces.
+        IntStream.range(AGENTS, 3 * AGENTS).forEach(agent -> table.put(key(agent), 7));
+        AddressTable copy = new AddressTable(16 << 20);
+        List<byte[]> pieces = new ArrayList<>();
+
+        table.pieces().forEachRemaining(pieces::add);
+        pieces.forEach(copy::merge);
+
+        assertThat(IntStream.range(0, 3 * AGENTS))
+                .allMatch(agent -> copy.depotOf(key(agent)) == table.depotOf(key(agent)));
+        assertThat(pieces).allMatch(piece -> piece.length < Frame.FRAGMENT_BYTES);
+        assertThat(pieces.stream().mapToLong(piece -> piece.length).sum()).isLessThan(5L * 3 * AGENTS);
     }
 
     @Test

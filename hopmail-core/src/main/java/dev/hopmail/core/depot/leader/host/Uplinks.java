@@ -180,7 +180,6 @@ public final class Uplinks {
     private long tickedAt;
     private long wakings;
     private long bundle;
-    private List<String> members = List.of();
     private @Nullable Canary canary;
 
     public Uplinks(GroupContext<DepotRecord> context) {
@@ -306,11 +305,7 @@ public final class Uplinks {
             }
         }
         ClusterMap map = context.topology().map();
-        // A handover to a new member waits until the hosts have dialled it.
-        boolean newMember =
-                context.leading() && !members.containsAll(context.topology().members(context.group()));
-        members = context.topology().members(context.group());
-        if (newMember || bundle != map.bundle() || !Objects.equals(canary, map.canary())) {
+        if (bundle != map.bundle() || !Objects.equals(canary, map.canary())) {
             bundle = map.bundle();
             canary = map.canary();
             sendDistricts();

@@ -1,0 +1,131 @@
+package dev.hopmail.sim.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.overload.Successions.Cost;
+import dev.hopmail.sim.world.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A large cluster's depot goes to the server that the roster has chosen. See journal/briefing.md. */
+final class BriefingTest {
+    private static final int HINTS = 200_000;
+    private static final int LOAD_SECONDS = 9;
+
+    private final Successions grid = new Successions(18, 36, 100, 500, LOAD_SECONDS);
+    private final Network network = grid.fleet.cluster.network();
+    private final int depot = grid.depots().getFirst();
+
+    @BeforeEach
+    void fillItsTables() {
+        grid.runFor(3);
+        grid.addHints(depot, HINTS);
+    }
+
+    private void lose(Predicate<Frame> which) {
+        network.tap((_, _, frame, _) -> !which.test(frame));
+    }
+
+    @Test
+    void aStarvedLeaderBriefsItsHeirInFullAndIsGoneInHalfASecond() {
+        SimServer heir = grid.member(depot, 1);
+
+        Cost cost = grid.cost(depot, 1, () -> {
+            grid.leader(depot).machine().withhold(80);
+            grid.promote(depot, 1);
+        });
+
+        assertThat(grid.leader(depot)).isSameAs(heir);
+        assertThat(cost.toLead()).isLessThan(500);
+        assertThat(cost.briefedKib()).isGreaterThan(14L * HINTS >> 10);
+        assertThat(cost.pages()).isZero();
+        assertThat(cost.late()).isZero();
+    }
+
+    @Test
+    void aNewcomerIsBriefedTooAndLeadsOnlyOnceItHasItsHostsAndLinks() {
+        List<SimServer> newcomer = new ArrayList<>();
+
+        Cost cost = grid.cost(depot, 2, () -> newcomer.add(grid.bringIn(depot)));
+
+        assertThat(newcomer).containsExactly(grid.leader(depot));
+        assertThat(cost.toLead()).isLessThan(1_000);
+        assertThat(cost.briefedKib()).isGreaterThan(14L * HINTS >> 10);
+        assertThat(cost.late()).isZero();
+    }
+
+    @Test
+    void aNewcomerGetsNoLeadWhileHalfItsTimeIsWithheld() {
+        SimServer leader = grid.leader(depot);
+        SimServer newcomer = grid.bringIn(depot);
+        newcomer.machine().withhold(50);
+        grid.runFor(2);
+        assertThat(grid.leader(depot)).isSameAs(leader);
+
+        newcomer.machine().withhold(0);
+        grid.runFor(2);
+        assertThat(grid.leader(depot)).isSameAs(newcomer);
+    }
+
+    @Test
+    void onAThinLineItIsCutShortAndHoldsNoMailUp() {
+        network.bandwidth(List.of(grid.leader(depot).machine()), 10_000_000);
+
+        Cost cost = grid.cost(depot, 2, () -> grid.promote(depot, 1));
+
+        assertThat(cost.toLead()).isLessThan(1_100);
+        assertThat(cost.briefedKib()).isGreaterThan(500);
+        assertThat(cost.late()).isZero();
+    }
+
+    @Test
+    void lostPiecesAndAnswersCostOnlyTime() {
+        SimServer heir = grid.member(depot, 1);
+        lose(frame -> (frame instanceof GroupFrame.Briefing
+                        || frame instanceof GroupFrame.AskBriefed
+                        || frame instanceof GroupFrame.Briefed)
+                && grid.fleet.world.dice().chance(0.5));
+
+        grid.cost(depot, 2, () -> grid.promote(depot, 1));
+
+        assertThat(grid.leader(depot)).isSameAs(heir);
+        grid.fleet.runTo(LOAD_SECONDS + 1);
+        assertThat(grid.fleet.traffic.underWay()).isZero();
+    }
+
+    @Test
+    void hostsAreNotStoppedForASuccessorThatDoesNotAnswer() {
+        SimServer leader = grid.leader(depot);
+        lose(frame -> frame instanceof GroupFrame.Briefed);
+        List<Frame> stops = new ArrayList<>();
+        network.tap((_, _, frame, _) ->
+                !(frame instanceof DepotFrame.Pulse pulse && pulse.term() > 0 && pulse.turnWindow() == 0)
+                        || stops.add(frame));
+
+        Cost cost = grid.cost(depot, 3, () -> grid.promote(depot, 1));
+
+        assertThat(cost.briefedKib()).isPositive();
+        assertThat(grid.leader(depot)).isSameAs(leader);
+        assertThat(stops).isEmpty();
+    }
+
+    /** Each is the last member of its group, and has never been told who leads the other. */
+    @Test
+    void successorsThatGuessWrongAreToldWhoLeads() {
+        int other = grid.depots().getLast();
+        lose(frame -> frame instanceof GroupFrame.Prepare);
+        grid.promote(other, 2);
+
+        Cost cost = grid.cost(depot, 1, () -> grid.promote(depot, 2));
+
+        assertThat(cost.toLead()).isLessThan(500);
+        assertThat(cost.late()).isZero();
+    }
+}
