@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.log.ReplicatedLog;
+import java.util.function.BooleanSupplier;
 
 /**
  * One planned change of leader. The leader briefs its successor, stops taking new work, lets what is under way commit, and
@@ -41,23 +42,27 @@ final class Handover {
     private final ReplicatedLog log;
     private final Briefer briefer;
     private final String successor;
+    private final BooleanSupplier fit;
     private final Pace pace;
     private final long beganAt;
     private Phase phase = Phase.BRIEFING;
     private long phaseEnd;
 
+    /** {@code fit} is the last check of the successor, just before hosts are stopped. */
     Handover(
             GroupContext<?> context,
             Service<?> service,
             ReplicatedLog log,
             Briefer briefer,
             String successor,
+            BooleanSupplier fit,
             Pace pace) {
         this.context = context;
         this.service = service;
         this.log = log;
         this.briefer = briefer;
         this.successor = successor;
+        this.fit = fit;
         this.pace = pace;
         this.beganAt = context.env().nanos();
         enter(Phase.BRIEFING, pace.briefingNanos);
@@ -111,7 +116,7 @@ final class Handover {
     }
 
     private void finishIfReady() {
-        if (briefer.done() && log.couldTransferTo(successor)) {
+        if (briefer.done() && log.couldTransferTo(successor) && fit.getAsBoolean()) {
             enter(Phase.FINISHING, FINISHING_NANOS);
             service.finishWork(() -> {
                 if (phase == Phase.FINISHING) {

@@ -7,6 +7,7 @@ import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Feature;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,9 +272,10 @@ final class LeaderTransfer {
 
     /** As {@code StateMachine.preparesHandover}. It tries once, and not while the successor is worse off. */
     boolean leaveFor(String successor) {
-        if (handover != null || tenure.robbed(successor)) {
+        if (tenure.robbed(successor)) {
+            leftFor = "";
             return true;
-        } else if (context.leading() && !successor.equals(leftFor)) {
+        } else if (handover == null && context.leading() && !successor.equals(leftFor)) {
             leftFor = successor;
             begin(successor, Handover.Pace.PLANNED);
         }
@@ -283,7 +285,8 @@ final class LeaderTransfer {
     private void begin(String successor, Handover.Pace pace) {
         Briefer briefer = new Briefer(
                 context.env(), peers, peers.peer(successor, context.group()), leaders.table(), service.briefing());
-        handover = new Handover(context, service, log, briefer, successor, pace);
+        BooleanSupplier fit = () -> pace == Handover.Pace.HURRIED || tenure.hasItsTime(successor);
+        handover = new Handover(context, service, log, briefer, successor, fit, pace);
     }
 
     long leaderlessNanos() {

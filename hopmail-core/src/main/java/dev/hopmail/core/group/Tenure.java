@@ -141,6 +141,11 @@ final class Tenure {
                 && hearingOf(member).stolenPercent() > Math.max(ROBBED_PERCENT, stolenPercent);
     }
 
+    /** Whether it has just reported, and is not {@link #robbed}. */
+    boolean hasItsTime(String member) {
+        return reports.containsKey(member) && !robbed(member);
+    }
+
     boolean warmingUp(String member) {
         return !reports.containsKey(member) || hearingOf(member).warmingUp();
     }

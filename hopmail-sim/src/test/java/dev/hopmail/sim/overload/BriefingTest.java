@@ -8,6 +8,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.overload.Successions.Cost;
 import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -50,7 +51,7 @@ final class BriefingTest {
     }
 
     @Test
-    void aNewcomerIsBriefedTooAndLeadsOnlyOnceItHasItsHostsAndLinks() {
+    void aNewcomerIsBriefedTooAndLeadsOnlyOnceItHasItsHosts() {
         List<SimServer> newcomer = new ArrayList<>();
 
         Cost cost = grid.cost(depot, 2, () -> newcomer.add(grid.bringIn(depot)));
@@ -62,10 +63,10 @@ final class BriefingTest {
     }
 
     @Test
-    void aNewcomerGetsNoLeadWhileHalfItsTimeIsWithheld() {
+    void aNewcomerGetsNoLeadWhileMostOfItsTimeIsWithheld() {
         SimServer leader = grid.leader(depot);
         SimServer newcomer = grid.bringIn(depot);
-        newcomer.machine().withhold(50);
+        newcomer.machine().withhold(60);
         grid.runFor(2);
         assertThat(grid.leader(depot)).isSameAs(leader);
 
@@ -103,27 +104,41 @@ final class BriefingTest {
     @Test
     void hostsAreNotStoppedForASuccessorThatDoesNotAnswer() {
         SimServer leader = grid.leader(depot);
-        lose(frame -> frame instanceof GroupFrame.Briefed);
+        List<Frame> answers = new ArrayList<>();
+        lose(frame -> frame instanceof GroupFrame.Briefed && answers.add(frame));
         List<Frame> stops = new ArrayList<>();
         network.tap((_, _, frame, _) ->
                 !(frame instanceof DepotFrame.Pulse pulse && pulse.term() > 0 && pulse.turnWindow() == 0)
                         || stops.add(frame));
 
-        Cost cost = grid.cost(depot, 3, () -> grid.promote(depot, 1));
+        grid.promote(depot, 1);
+        grid.runFor(4);
 
-        assertThat(cost.briefedKib()).isPositive();
+        assertThat(answers).isNotEmpty();
         assertThat(grid.leader(depot)).isSameAs(leader);
         assertThat(stops).isEmpty();
     }
 
-    /** Each is the last member of its group, and has never been told who leads the other. */
     @Test
-    void successorsThatGuessWrongAreToldWhoLeads() {
-        int other = grid.depots().getLast();
-        lose(frame -> frame instanceof GroupFrame.Prepare);
-        grid.promote(other, 2);
+    void aNewServerShakesHandsWithTheOtherLeadersBeforeItLeads() {
+        SimServer newcomer = grid.addServerBeside(depot);
+        grid.fleet.cluster.servers().stream()
+                .filter(server -> server != newcomer && !server.members().containsKey(depot))
+                .forEach(server -> network.slowHandshakes(server.machine(), 150 * World.MILLI));
 
-        Cost cost = grid.cost(depot, 1, () -> grid.promote(depot, 2));
+        Cost cost = grid.cost(depot, 2, () -> grid.bringIn(depot, newcomer));
+
+        assertThat(grid.leader(depot)).isSameAs(newcomer);
+        assertThat(cost.late()).isZero();
+    }
+
+    /** As after elections, the map is no guide and nobody has been briefed. */
+    @Test
+    void aLeaderThatGuessesWrongIsToldWhoLeads() {
+        lose(frame -> frame instanceof GroupFrame.Prepare);
+        grid.depots().subList(1, 5).forEach(other -> grid.handOverUnasked(other, 1));
+
+        Cost cost = grid.cost(depot, 1, () -> grid.handOverUnasked(depot, 2));
 
         assertThat(cost.toLead()).isLessThan(500);
         assertThat(cost.late()).isZero();

@@ -119,7 +119,7 @@ final class Successions implements Observer {
 
     /** The roster replaces the leader by a server of its region that leads no depot. */
     SimServer bringIn(int depot) {
-        List<String> members = new ArrayList<>(fleet.cluster.topology().members(depot));
+        List<String> members = fleet.cluster.topology().members(depot);
         Map<SimServer, Long> busy = fleet.depotsLed();
         SimServer newcomer = fleet.cluster.servers().stream()
                 .filter(server -> !busy.containsKey(server)
@@ -128,9 +128,28 @@ final class Successions implements Observer {
                         server.machine().region().equals(leader(depot).machine().region()))
                 .findFirst()
                 .orElseThrow();
+        bringIn(depot, newcomer);
+        return newcomer;
+    }
+
+    void bringIn(int depot, SimServer newcomer) {
+        List<String> members = new ArrayList<>(fleet.cluster.topology().members(depot));
         members.set(0, newcomer.machine().name());
         order(depot, members);
-        return newcomer;
+    }
+
+    /** It has no links yet. This takes a second. */
+    SimServer addServerBeside(int depot) {
+        fleet.cluster.administrator().addSpare(leader(depot).machine());
+        runFor(1);
+        return fleet.cluster.servers().getLast();
+    }
+
+    /** Its leader hands over to the member in that place, and the map stays as it is. */
+    void handOverUnasked(int depot, int place) {
+        String successor = member(depot, place).machine().name();
+        var leader = fleet.cluster.leader(depot).orElseThrow().member();
+        leader.env().execute(() -> leader.handOverTo(successor));
     }
 
     @SuppressWarnings("unchecked")
