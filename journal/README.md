@@ -106,6 +106,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Where the grid's time goes](where-time-goes.md) |
 | | [The worst week, on 100 servers](worst-week.md) |
 | | [Leaving a starved leader](stopovers.md) |
+| | [Briefing a successor](briefing.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
 | | [How few servers carry the fleet](fewest-servers.md) |
 | | [Sharing an overload](sharing-overload.md) |

@@ -33,4 +33,4 @@ That run's depots fit one page each, and its hints never overflow. The grid's ne
 **Reading again.** At first any detour began a new reading of a depot once a minute had passed, and agents on their way always cause some. The grid so fetched 1,152,530 pages in 380 s, where 310,000 fill every book once.
 Its changes of leader account for an unknown part of that. Now a depot is read again only after 32 detours for each of its pages, which the book did not foresee. That has not run on the grid.
 
-**Left out.** A handover does not pass the book on, so a new leader fetches it again. Fewer than 16 depots keep none, since each then meets an agent often enough.
+**Left out.** Only [a handover](briefing.md) passes the book on, so a leader that was elected without one fetches it again. Fewer than 16 depots keep none, since each then meets an agent often enough.

@@ -38,7 +38,8 @@ final class Successions implements Observer {
      * @param lookups at all homes
      * @param pages of address books, which the new leader fetched
      */
-    record Cost(long toLead, long gap, long late, long worst, long worstCall, long lookups, long pages, long briefedKib) {}
+    record Cost(
+            long toLead, long gap, long late, long worst, long worstCall, long lookups, long pages, long briefedKib) {}
 
     final Fleet fleet;
     final Team talkers;
@@ -195,7 +196,8 @@ final class Successions implements Observer {
         change.run();
         long lookups = homeLookups();
         int from = second;
-        while (fleet.cluster.leader(depot).map(now -> now.member().term()).orElse(term) == term && fleet.now() < (from + seconds) * World.SECOND) {
+        while (fleet.cluster.leader(depot).map(now -> now.member().term()).orElse(term) == term
+                && fleet.now() < (from + seconds) * World.SECOND) {
             fleet.world.runFor(World.MILLI);
         }
         long toLead = fleet.now() - began;
