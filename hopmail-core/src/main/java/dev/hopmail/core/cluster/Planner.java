@@ -132,15 +132,22 @@ public final class Planner {
         boolean anyIdle = headroom && Math.min(leaders.size(), depots.size()) < depotPool.size();
         Spreader spreader = anyIdle ? new Spreader(List.of(), hosts) : firstDraft;
         List<Group> seatedDepots = anyIdle ? spreader.withIdleHeirs(depots, depotPool) : depots;
+        // After a black start a home's heir is as likely to be elected as its first member.
+        boolean homesIdle = anyIdle && layout.homeServers() == 0 && depots.size() + homes <= depotPool.size();
         List<Group> homeGroups = IntStream.rangeClosed(1, homes)
-                .mapToObj(id -> new Group(id, Kind.HOME, spreader.choose(homePool, layout.groupSize(), null)))
+                .mapToObj(id -> new Group(
+                        id,
+                        Kind.HOME,
+                        homesIdle
+                                ? spreader.chooseBeside(depots, homePool, layout.groupSize())
+                                : spreader.choose(homePool, layout.groupSize(), null)))
                 .toList();
         Group roster = new Group(ClusterMap.ROSTER, Kind.ROSTER, spreader.choose(depotPool, layout.groupSize(), null));
         // Depots choose first, since mail stops with them and mostly does not with a home.
         FollowerSearch search = new FollowerSearch(depotPool, spreader);
         List<Group> groups = new ArrayList<>(search.improve(seatedDepots, anyIdle));
         groups.addAll((layout.homeServers() == 0 ? search : new FollowerSearch(homePool, spreader))
-                .improve(homeGroups, false));
+                .improve(homeGroups, homesIdle));
         groups.addAll(search.improve(List.of(roster), false));
         groups.sort(Comparator.comparingInt(Group::id));
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses servers for groups: far apart, seldom together, and so that members, leaders and their heirs are spread evenly. */
@@ -104,6 +105,23 @@ public final class Spreader {
             placed.add(new Group(depot.id(), depot.kind(), counted(chosen)));
         }
         return placed;
+    }
+
+    /** The members of a new home, whose first two lead none of those depots. */
+    List<String> chooseBeside(List<Group> depots, List<Server> pool, int size) {
+        Set<String> busy =
+                depots.stream().map(depot -> depot.members().getFirst()).collect(Collectors.toSet());
+        Comparator<Server> idle = Comparator.comparing(server -> busy.contains(server.name()));
+        List<Server> chosen = new ArrayList<>(List.of(Collections.min(
+                pool,
+                idle.thenComparing(server -> hostMachines.contains(server.machine()))
+                        .thenComparingInt(server -> leaders.getOrDefault(server.name(), 0))
+                        .thenComparingInt(this::load))));
+        chosen.add(Collections.min(ranked(pool, chosen), safestBeside(chosen).thenComparing(idle)));
+        while (chosen.size() < size) {
+            chosen.add(ranked(pool, chosen).getFirst());
+        }
+        return counted(chosen);
     }
 
     /** The servers of the pool that could join those others in a group, the best first. */

@@ -13,6 +13,8 @@ final class EventLog {
     static final int LINES_OF_A_KIND = 5;
     static final long LINES_NANOS = 10_000_000_000L;
     private static final int TEXT_CHARS = 300;
+    /** The planner has a budget of its own, and a move that is not logged cannot be explained. */
+    private static final String SELF_LIMITED = "placement";
 
     private final Env env;
     private final String server;
@@ -44,7 +46,7 @@ final class EventLog {
         if (ofKind.latest.size() > KEPT_OF_A_KIND) {
             ofKind.latest.remove();
         }
-        if (++ofKind.recorded == 1) {
+        if (!kind.equals(SELF_LIMITED) && ++ofKind.recorded == 1) {
             env.schedule(LINES_NANOS, () -> endPeriod(kind, ofKind));
         }
         if (ofKind.recorded <= LINES_OF_A_KIND) {

@@ -733,10 +733,11 @@ public final class Roster implements Service<RosterRecord> {
             moved.clear();
             decideAlone(decision -> new HostChanges(decision, watchers.working()).finishMoves(versions));
         }
-        if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
+        boolean due = context.env().nanos() - reviewedNanos >= REVIEW_NANOS;
+        if (!(due || balancer.alarmed()) || !watchers.complete() || deciding) {
             return;
         }
-        reviewedNanos = context.env().nanos();
+        reviewedNanos = due ? context.env().nanos() : reviewedNanos;
         if (!context.env().eras().failovers().history().alone().isEmpty()) {
             // A fenced server may run, but can neither lead nor found anything, and no group has a vote to spare.
             return;
@@ -752,6 +753,9 @@ public final class Roster implements Service<RosterRecord> {
                 },
                 _ -> {},
                 false));
+        if (!due) {
+            return;
+        }
         if (reshaping.due(map, watchers.working(), reviewedNanos)) {
             advise("reshaping", decision -> Reshaping.startMoves(decision, watchers.working(), balancer.unfit()));
         }

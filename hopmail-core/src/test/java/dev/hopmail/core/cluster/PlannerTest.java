@@ -101,7 +101,8 @@ class PlannerTest {
         assertThat(pairs(map, Set.of(Kind.DEPOT))).doesNotHaveDuplicates();
         assertThat(topology.homes())
                 .hasSize(serverMachines)
-                .noneMatch(home -> leading.contains(topology.members(home).getFirst()));
+                .flatMap(home -> topology.members(home).subList(0, 2))
+                .noneMatch(leading::contains);
         assertThat(topology.depots())
                 .noneMatch(depot -> leading.contains(topology.members(depot).get(1)));
         assertThat(topology.depots())

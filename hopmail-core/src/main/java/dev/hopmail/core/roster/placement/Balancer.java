@@ -13,6 +13,7 @@ import dev.hopmail.core.roster.Decision;
 import dev.hopmail.core.roster.HostChanges;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
+import dev.hopmail.core.roster.state.Balance;
 import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link PlacementPlanner} for the roster's leader, and turns its plans into changes of the map. */
 public final class Balancer {
+    private static final long LEAST_GAP_NANOS = 250_000_000;
+
     public final Surveyor surveyor;
     private final GroupContext<?> context;
     private @Nullable Survey survey;
@@ -32,12 +35,14 @@ public final class Balancer {
     /** By part of the planner, why its last round was skipped. */
     private final Map<String, String> failures = new TreeMap<>();
 
+    private long reviewedAt;
     private long nextRoundAt;
 
     public Balancer(GroupContext<?> context) {
         this.context = context;
         this.surveyor = new Surveyor(context.env());
         this.nextRoundAt = context.env().nanos();
+        this.reviewedAt = nextRoundAt;
     }
 
     public static void set(Decision decision, boolean on) {
@@ -72,8 +77,15 @@ public final class Balancer {
         }
     }
 
-    /** Once a second. It makes one change of the map at most. */
+    /** Whether a report of late mail or withheld time calls for a review before the next second's. */
+    public boolean alarmed() {
+        return surveyor.alarmed && context.env().nanos() - reviewedAt >= LEAST_GAP_NANOS;
+    }
+
+    /** It makes one change of the map at most. */
     public void review(Decision decision, Set<String> up, Set<Integer> formed) {
+        long now = context.env().nanos();
+        reviewedAt = now;
         decision.state
                 .topology()
                 .movingHosts()
@@ -83,9 +95,9 @@ public final class Balancer {
         decision.state.balance.lent.keySet().stream()
                 .filter(host -> decision.state.topology().host(host) == null)
                 .forEach(removed -> decision.records.add(new RosterRecord.Lent(removed, 0)));
-        long now = context.env().nanos();
-        PlacementPlanner.Plan plan = PlacementPlanner.plan(survey, now - nextRoundAt >= 0);
-        if (!plan.steps().isEmpty() || plan.hosts().budgeted()) {
+        boolean due = now - nextRoundAt >= 0;
+        PlacementPlanner.Plan plan = PlacementPlanner.plan(survey, due);
+        if (due && (!plan.steps().isEmpty() || plan.hosts().budgeted())) {
             nextRoundAt = now + PlacementPlanner.ROUND_NANOS;
         }
         moveGroups(decision, plan.steps());
@@ -131,7 +143,7 @@ public final class Balancer {
         String detail = step.next().label() + " to " + step.to() + ", since " + step.why();
         if (step.copies()) {
             decision.audit(step.action(), step.from(), detail);
-            if (step.action().equals(GroupMoves.WEAK_MEMBER)
+            if (step.action().equals(Balance.WEAK_MOVE)
                     && context.env().levels().has(Feature.MOVES_BY_ROOM)) {
                 decision.records.add(new RosterRecord.Shunned(step.from(), decision.micros));
             }
@@ -143,14 +155,11 @@ public final class Balancer {
         if (step.displaced() != null && !step.displaced().equals(displaced)) {
             decision.records.add(new RosterRecord.Displaced(id, step.displaced()));
         }
-        if (step.from().equals(decision.state.topology().members(id).getFirst())
-                && !step.to().equals(displaced)) {
-
-            decision.records.add(surveyor.relieved(decision.state.balance, step));
+        if (step.displaced() != null) {
             surveyor.changing(id);
         }
-        if (step.overloaded()) {
-            surveyor.overloaded(id);
+        if (step.blame() != PlacementPlanner.Blame.NONE) {
+            decision.records.add(surveyor.relieved(decision.state.balance, step));
         }
     }
 

@@ -29,7 +29,8 @@ public final class HostMoves {
     /** After a start or an outage, agents take this long to be back where they belong. */
     static final long SETTLED_NANOS = MINUTES.toNanos(2);
 
-    private static final int SATURATED = 90;
+    static final int SATURATED = 90;
+
     private static final int BUSY_ENOUGH = 40;
     // A saturated leader hides how much is asked of it, and mail costs more once it crosses districts.
     private static final int BUSY_ENOUGH_IF_SATURATED = 20;
@@ -95,8 +96,9 @@ public final class HostMoves {
             if (calm.isEmpty()
                     || !survey.knows(source)
                     || !survey.depot(source).hot()
+                    || survey.catchingUp(source)
                     || standings.newlyLed(source)
-                    || standings.shelters(topology.members(source).getFirst())) {
+                    || standings.sheltering(first(source))) {
                 continue;
             }
             Survey.Depot hot = survey.depot(source);

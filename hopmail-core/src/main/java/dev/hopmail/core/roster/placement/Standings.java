@@ -1,51 +1,42 @@
 package dev.hopmail.core.roster.placement;
 
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap.Group;
-import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** How each server compares with the fleet, and how much it leads. Loads are in percent of an average depot. */
 final class Standings {
     // Slow is twice the median server's delay, and sound is one and a half times. The gap keeps leaders from swinging.
     private static final long SLOW_MARGIN_NANOS = 5_000_000;
     private static final long SOUND_MARGIN_NANOS = 3_000_000;
-    /** A relieved server looks quick, so it waits before it leads again: longer after each relapse. */
-    private static final List<Integer> REST_SECONDS = List.of(0, 100, 300, 600);
-    /** A processor that could not carry a depot will not soon be faster. */
-    static final long OVERLOAD_REST_NANOS = HOURS.toNanos(1);
-    // Against the probe that three servers in four match. Most servers must lead, so only the last few can be spared.
-    private static final double FEEBLE = 1.4;
-    private static final double STRONG = 1.2;
-    // In percent of a machine's time, unless the median server loses half or two thirds as much.
-    private static final int MUCH_STOLEN = 25;
-    private static final int LITTLE_STOLEN = 17;
+    /** In percent of a machine's time, unless the median server loses half as much. That is one core of four. */
+    static final int MUCH_STOLEN = 25;
 
-    // The same for the last few seconds. A spell of the first nearly always lasts, and makes most of a leader's mail
-    // late.
-    private static final int STARVED = 40;
-    private static final int STARVED_IF_BEHIND = 30;
+    // On real machines, late messages rose as these powers of a server's load, and of its share of withheld time.
+    private static final double LOAD_POWER = 2.5;
+    private static final double STOLEN_POWER = 7.5;
 
-    /** Two depots, for the seconds that a copy takes. */
-    private static final int STOPOVER_CAPACITY = 250;
+    /** Two depots. A small cluster has no idle server, so there that is every server's room. */
+    private static final int MOST_LOAD = 250;
     /** One processor is clearly slower than another if work takes it this many times as long. */
-    static final double SLOWER = 1.4;
-    /** A lost region's agents add about this much to every other depot. */
-    private static final double SURGE = 1.25;
+    private static final double SLOWER = 1.4;
     /** A new leader works off a backlog, with code that may not be compiled yet. */
     private static final long TRIAL_NANOS = SECONDS.toNanos(20);
+
+    /** A first member that does not lead after this long is not counted on. */
+    private static final long HANDOVER_NANOS = SECONDS.toNanos(3);
 
     private static final long QUEUE_NANOS = 20_000_000;
     /** All homes together, in percent of all depots. */
@@ -62,23 +53,26 @@ final class Standings {
     private final long medianLastingNanos;
     private final long medianDiskNanos;
     private final long medianProbeNanos;
+    /** What three servers in four match. Most servers must lead, so only the last few can be spared. */
     private final long commonProbeNanos;
+
     private final long medianStolen;
     /** Whether most servers have just started. */
     private final boolean cold;
     /** Whether an overload has lately filled most of a small cluster's lines. The longest queue then only shows who sent most. */
     private final boolean congested;
-    // Of the median depot. The second is as on the median processor.
+    /** Of the median depot. */
     private final double busyPerTurn;
-    private final double busyPerLoad;
+    /** How many depots each server has to lead, or 1. */
+    private final double depotsEach;
+
     private final int capacity;
     private final Map<Integer, Integer> groupLoads = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
-    private final Map<String, Integer> loads = new HashMap<>();
     private final Map<String, Integer> joined = new HashMap<>();
-
-    /** By group, the newcomer that is to lead it after a stopover. */
-    private final Map<Integer, String> awaited = new HashMap<>();
+    // By server: what it leads or is to lead, and the part of that which is there to stay.
+    private final Map<String, Integer> loads = new HashMap<>();
+    private final Map<String, Integer> seated = new HashMap<>();
 
     Standings(Survey survey) {
         this.survey = survey;
@@ -89,25 +83,20 @@ final class Standings {
         medianLastingNanos = median(Survey.Server::lastingNanos);
         medianDiskNanos = median(Survey.Server::diskNanos);
         medianProbeNanos = median(Survey.Server::probeNanos);
-        medianStolen = median(Survey.Server::stolenPercent);
+        medianStolen = Math.max(median(Survey.Server::stolenPercent), median(Survey.Server::stolenLatestPercent));
         commonProbeNanos = quantile(Survey.Server::probeNanos, 0.75);
-        cold = 2
-                        * survey.servers().values().stream()
-                                .filter(Survey.Server::cold)
-                                .count()
-                > survey.servers().size();
+        cold = median(server -> server.cold() ? 1 : 0) == 1;
+        long behind = survey.depots().values().stream()
+                .filter(depot -> depot.behindAge() < HostMoves.RECOVERY_NANOS)
+                .count();
         congested = !large
                 && median(Survey.Server::peakNanos) > QUEUE_NANOS
-                && 2
-                                * survey.depots().values().stream()
-                                        .filter(depot -> depot.behindAge() < HostMoves.RECOVERY_NANOS)
-                                        .count()
-                        > survey.depots().size();
+                && 2 * behind > survey.depots().size();
         double depots = topology.depots().stream()
                 .filter(id -> !topology.district(id).isEmpty())
                 .count();
-        // A small cluster has no idle server, so there a server must be able to lead for two.
-        capacity = (int) ((large ? 150 : 250) * Math.max(1, depots / Math.max(1, servers)));
+        depotsEach = Math.max(1, depots / Math.max(1, servers));
+        capacity = (int) ((large ? 150 : MOST_LOAD) * depotsEach);
         long allWork =
                 survey.depots().values().stream().mapToLong(Survey.Depot::work).sum();
         survey.servers().forEach((name, server) -> server.leads().forEach(group -> leaders.put(group, name)));
@@ -123,12 +112,23 @@ final class Standings {
                 case HOME -> HOMES_LOAD * depots / topology.homes().size();
                 case ROSTER -> 0;
             };
-            groupLoads.put(group.id(), (int) Math.max(1, Math.round(load)));
-            await(group, survey.balance().usualLeader(group));
+            boolean idle = dark(group) && survey.depot(group.id()).busy() < DistrictFrame.Work.CALM;
+            groupLoads.put(group.id(), idle ? 1 : (int) Math.max(1, Math.round(load)));
             count(group, 1);
         }
-        busyPerTurn = medianOfDepots(group -> busyPerTurn(survey.depot(group.id())));
-        busyPerLoad = medianOfDepots(group -> survey.depot(group.id()).busy() / cost(leader(group)) / load(group));
+        double[] depotsCosts = survey.depots().values().stream()
+                .filter(depot -> depot.current() && depot.turns() > 0)
+                .mapToDouble(Standings::busyPerTurn)
+                .sorted()
+                .toArray();
+        busyPerTurn = depotsCosts.length == 0 ? 0 : depotsCosts[depotsCosts.length / 2];
+    }
+
+    /** Whether most of its hosts are missing, or may have gone with its first member. */
+    private boolean dark(Group group) {
+        return survey.depots().containsKey(group.id())
+                && (survey.depot(group.id()).dark()
+                        || (!up(group.members().getFirst()) && survey.settledAge(group.id()) < HANDOVER_NANOS));
     }
 
     private long median(ToLongFunction<Survey.Server> figure) {
@@ -145,83 +145,90 @@ final class Standings {
         return 2 * sorted.length > survey.servers().size() ? sorted[(int) (sorted.length * share)] : Survey.UNMEASURED;
     }
 
-    private double medianOfDepots(ToDoubleFunction<Group> figure) {
-        double[] sorted = survey.topology().map().groups().stream()
-                .filter(group ->
-                        survey.knows(group.id()) && survey.depot(group.id()).turns() > 0)
-                .mapToDouble(figure)
-                .sorted()
-                .toArray();
-        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
-    }
-
     private static double busyPerTurn(Survey.Depot depot) {
         return (double) depot.busy() / Math.max(1, depot.turns());
     }
 
-    /** How many times as long as the median server it takes for the same work, by its probe and the time withheld from it. */
-    double cost(String name) {
-        return large && measured(name)
-                ? probe(name, medianProbeNanos)
-                        * (101 - medianStolen)
-                        / (101 - server(name).stolenPercent())
-                : 1;
-    }
-
+    /** How many times as long as that it takes for the same work, or 1. */
     private double probe(String name, long againstNanos) {
-        return large && measured(name) && server(name).probeNanos() > 0 && againstNanos > 0
-                ? (double) server(name).probeNanos() / againstNanos
+        return measured(name) && server(name).probeNanos() > 0 && againstNanos > 0
+                ? Math.max(1, (double) server(name).probeNanos() / againstNanos)
                 : 1;
     }
 
-    /** The same for that depot's leader, by its turns. They may be dear in themselves, but a probe may miss what slows them. */
-    double costOfTurns(Survey.Depot depot) {
-        return busyPerTurn > 0 && depot.turns() > 0 ? busyPerTurn(depot) / busyPerTurn : 1;
-    }
-
-    /** Whether its processor is too slow for a depot. */
-    boolean feeble(String name) {
-        return large
-                && measured(name)
-                && (server(name).overloaded()
-                        || probe(name, commonProbeNanos) > FEEBLE
-                        || server(name).stolenPercent() > Math.max(MUCH_STOLEN, 2 * medianStolen));
-    }
-
-    /** Whether so much of its time is being withheld that it can neither carry a depot nor copy one quickly. */
-    boolean starved(String name, boolean behind) {
-        return large
-                && measured(name)
-                && server(name).stolenNowPercent() >= Math.max(behind ? STARVED_IF_BEHIND : STARVED, 2 * medianStolen);
-    }
-
-    /** Whether more than the usual time is withheld from it, now or lately. That passes within minutes. */
-    boolean robbed(String name) {
-        return stolen(name) > Math.max(LITTLE_STOLEN, medianStolen * 3 / 2);
+    private double slowedBy(long stolenPercent) {
+        return Math.max(1, (101.0 - medianStolen) / (101 - stolenPercent));
     }
 
     long stolen(String name) {
-        return Math.max(server(name).stolenPercent(), server(name).stolenNowPercent());
+        return measured(name) ? server(name).mostStolenPercent() : 0;
     }
 
-    /** Whether that server could lead that depot for a while, even beside another. It need only beat a starved one. */
-    boolean canShelter(String name, Group group) {
-        return available(name)
-                && !slow(name)
-                && !feeble(name)
-                && !robbed(name)
-                && loadBeside(name, group) + load(group) <= STOPOVER_CAPACITY;
+    /** The same for a depot's leader by its turns, if they clearly show more, or else 0. They may be dear in themselves, so that is seldom tried. */
+    double costOfTurns(Group group) {
+        Survey.Depot depot = survey.depot(group.id());
+        String leader = leader(group);
+        boolean telling = large
+                && busyPerTurn > 0
+                && depot.turns() > 0
+                && depot.hot()
+                && !newlyLed(group.id())
+                && !survey.rescuing()
+                && loadBeside(leader, group) < NO_DEPOT
+                && depot.overloadAge() > MemberMoves.LOAN_NANOS;
+        double cost = telling && !starved(leader) ? busyPerTurn(depot) / busyPerTurn / slowedBy(stolen(leader)) : 0;
+        return cost > SLOWER * probe(leader, medianProbeNanos) ? cost : 0;
     }
 
-    /** The same, for good. */
-    boolean canTakeIn(String name, Group group) {
-        return canShelter(name, group) && !resting(name) && hasRoom(name, group, 0) && carries(name, group);
+    /** How many times the median server's harm its processor may do to mail, by the worst that it has lately shown. */
+    double handicap(String name) {
+        return handicap(name, server(name).overloaded() ? 2 : 0, stolen(name));
     }
 
-    /** Whether it leads a depot that is on its way to a newcomer. */
-    boolean shelters(String name) {
-        return awaited.keySet().stream()
-                .anyMatch(id -> survey.topology().members(id).getFirst().equals(name));
+    /** The same, if its work takes at least that many times as long, and that much of its time is withheld. */
+    double handicap(String name, double cost, long stolenPercent) {
+        return Math.pow(Math.max(probe(name, medianProbeNanos), cost), LOAD_POWER) * withholding(stolenPercent);
+    }
+
+    double withholding(long stolenPercent) {
+        return medianStolen == Survey.UNMEASURED ? 1 : Math.pow(slowedBy(stolenPercent), STOLEN_POWER);
+    }
+
+    /** The harm that a group adds to a fit server with that other load, for each average depot's worth of its own. */
+    double crowding(int beside, Group group) {
+        // The roster and empty depots do not feel others' load, and a handover would only hold a rescue up.
+        double others = load(group) > 1 && !dark(group) ? beside / (100 * depotsEach) : 0;
+        double own = Math.max(load(group), NO_DEPOT) / (100 * depotsEach);
+        double harm = (Math.pow(others + own, LOAD_POWER) - Math.pow(others, LOAD_POWER)) / own;
+        // A small cluster's servers all have to lead, so there it only breaks ties.
+        return large ? harm : harm / 50;
+    }
+
+    double harmOn(String name) {
+        return up(name) ? handicap(name) * Math.pow(seated.getOrDefault(name, 0) / 100.0, LOAD_POWER) : 0;
+    }
+
+    /** Whether its processor is too slow for it to be kept as an heir. */
+    boolean feeble(String name) {
+        return measured(name)
+                && (server(name).overloaded()
+                        || probe(name, commonProbeNanos) > SLOWER
+                        || server(name).stolenPercent() > Math.max(MUCH_STOLEN, 2 * medianStolen));
+    }
+
+    /** Whether much of its time has been withheld for seconds. */
+    boolean starved(String name) {
+        return measured(name) && server(name).stolenNowPercent() > Math.max(MUCH_STOLEN, 2 * medianStolen);
+    }
+
+    /** Whether that server would have no more than two depots' load with that group. */
+    boolean holdsTwo(String name, Group group) {
+        return loadBeside(name, group) + load(group) <= MOST_LOAD * depotsEach;
+    }
+
+    /** Whether it leads something that is on its way elsewhere. */
+    boolean sheltering(String name) {
+        return loads.getOrDefault(name, 0) > seated.getOrDefault(name, 0);
     }
 
     /** Whether it is too early to judge that depot by how busy its leader is. A small cluster's servers have all led before. */
@@ -229,36 +236,31 @@ final class Standings {
         return large && survey.depot(depot).ledAge() < TRIAL_NANOS;
     }
 
-    /** A group counts for its first member, and also for another that leads meanwhile. */
-    private void count(Group group, int sign) {
-        loads.merge(group.members().getFirst(), sign * load(group), Integer::sum);
-        if (!leader(group).equals(group.members().getFirst())) {
-            loads.merge(leader(group), sign * load(group), Integer::sum);
-        }
-        if (awaited.containsKey(group.id())) {
-            loads.merge(awaited.get(group.id()), sign * load(group), Integer::sum);
-        }
+    /** Where its lead is to stay: with its first member, unless that is down or has not taken it in time. */
+    String seat(Group group) {
+        String first = group.members().getFirst();
+        boolean expected = group.joining().contains(first)
+                || !first.equals(survey.topology().members(group.id()).getFirst())
+                || survey.settledAge(group.id()) < HANDOVER_NANOS;
+        return up(first) && expected ? first : leader(group);
     }
 
-    private void await(Group group, String owed) {
-        // A copy to a dead server does not end, so nothing may wait for it.
-        boolean awaits = large
-                && up(owed)
-                && group.joining().contains(owed)
-                && !owed.equals(group.members().getFirst());
-        awaited.compute(group.id(), (_, _) -> awaits ? owed : null);
+    private void count(Group group, int sign) {
+        Stream.of(group.members().getFirst(), leader(group))
+                .distinct()
+                .forEach(server -> loads.merge(server, sign * load(group), Integer::sum));
+        seated.merge(seat(group), sign * seatedLoad(group), Integer::sum);
+    }
+
+    /** Nobody makes room for a lead until it has arrived, and has had the chance to move on. */
+    private int seatedLoad(Group group) {
+        return seat(group).equals(leader(group)) ? load(group) : 0;
     }
 
     /** Notes a planned change. */
-    void moved(Group old, PlacementPlanner.Step step) {
-        Group next = step.next();
+    void moved(Group old, Group next) {
         count(old, -1);
-        await(next, Objects.requireNonNullElse(step.displaced(), ""));
-        String first = next.members().getFirst();
-        // A newcomer takes a while to lead.
-        if (!next.joining().contains(first) && !old.members().getFirst().equals(first)) {
-            leaders.remove(old.id());
-        }
+        leaders.putIfAbsent(old.id(), old.members().getFirst());
         count(next, 1);
         next.joining().forEach(server -> joined.merge(server, 1, Integer::sum));
     }
@@ -276,47 +278,22 @@ final class Standings {
         return groupLoads.getOrDefault(group.id(), 0);
     }
 
-    /** What that server leads apart from that group. */
+    /** What that server leads or is to lead, apart from that group. */
     int loadBeside(String server, Group group) {
-        boolean counted = server.equals(leader(group))
-                || server.equals(group.members().getFirst())
-                || server.equals(awaited.get(group.id()));
+        boolean counted =
+                server.equals(leader(group)) || server.equals(group.members().getFirst());
         return loads.getOrDefault(server, 0) - (counted ? load(group) : 0);
+    }
+
+    /** The part of that which is there to stay. */
+    int seatedBeside(String server, Group group) {
+        return seated.getOrDefault(server, 0) - (server.equals(seat(group)) ? seatedLoad(group) : 0);
     }
 
     /** Whether that server could lead that group, and {@code more} load too. */
     boolean hasRoom(String server, Group group, int more) {
         int others = loadBeside(server, group) + more;
-        return others < NO_DEPOT || (others + load(group)) * Math.max(1, cost(server) / STRONG) <= capacity;
-    }
-
-    boolean canLead(String server, Group group) {
-        return sound(server) && hasRoom(server, group, 0) && carries(server, group);
-    }
-
-    /** Whether its processor is an ordinary one, or would do for that depot even in a surge. Loads hold through an outage. */
-    boolean carries(String name, Group group) {
-        double busy = SURGE * busyPerLoad * cost(name) * (loadBeside(name, group) + load(group));
-        return group.kind() != Kind.DEPOT
-                || (!feeble(name)
-                        && probe(name, commonProbeNanos) <= STRONG
-                        && !robbed(name)
-                        && (cost(name) <= STRONG || busy < HostMoves.HOT));
-    }
-
-    /**
-     * The same for a member, when the group's first is slow. Rests keep a load that slows any leader from going round. A small
-     * cluster has few to choose from, so there they do not hold up one that has borne its load, and is slowed by something else.
-     */
-    boolean canRelieve(String member, Group group) {
-        if (large) {
-            return canLead(member, group);
-        }
-        String first = group.members().getFirst();
-        return looksSound(member)
-                && (!resting(member) || !twofold(server(first).trialNanos(), medianNanos))
-                // Room is a share of the cluster's work, so nobody has any for a depot that does most of it.
-                && (hasRoom(member, group, 0) || member.equals(leader(group)) || gross(first));
+        return others < NO_DEPOT || others + load(group) <= capacity;
     }
 
     boolean measured(String name) {
@@ -344,14 +321,10 @@ final class Standings {
                 && server(name).delayNanos() > Math.max(4 * medianNanos, medianNanos + SLOW_MARGIN_NANOS);
     }
 
-    /** Whether it has been slow for minutes. Among many shared machines some are slow at any time, and that passes. */
-    boolean chronic(String name) {
-        return slow(name) && (!large || twofold(server(name).chronicNanos(), medianLastingNanos));
-    }
-
-    /** Whether it is so slow, or has been for so long, that a member is worth moving. */
+    /** Whether it is so slow, or has been for so long, that a member is worth moving. Among many shared machines, slowness passes. */
     boolean worthACopy(String name) {
-        return chronic(name) || (gross(name) && !server(name).cold());
+        return (slow(name) && (!large || twofold(server(name).chronicNanos(), medianLastingNanos)))
+                || (gross(name) && !server(name).cold());
     }
 
     /** Whether it has been less than sound for minutes. */
@@ -361,17 +334,12 @@ final class Standings {
 
     /** Whether it cannot be expected to lead a depot soon. */
     boolean unfit(String name) {
-        return chronic(name) || feeble(name);
+        return worthACopy(name) || feeble(name);
     }
 
     /** Whether it has just started, and most others have not. */
     boolean restarted(String name) {
         return up(name) && server(name).cold() && !cold;
-    }
-
-    /** Whether that server may go on leading that group. */
-    boolean bears(String name, Group group) {
-        return measured(name) && !slow(name) && !feeble(name) && !weak(name) && hasRoom(name, group, 0);
     }
 
     /** Whether the way from that server to another region is long enough to matter. */
@@ -397,28 +365,22 @@ final class Standings {
         return up(name) && !server(name).weakness().isEmpty();
     }
 
+    /** A leader would leave a slow disk by itself. Among many servers, some slow one always has a few good seconds. */
     boolean sound(String name) {
-        // Among many servers, some slow one always has a few good seconds.
-        return looksSound(name)
-                && !resting(name)
+        return available(name)
+                && !restarted(name)
+                && !server(name).resting()
+                && quick(server(name))
+                && server(name).diskNanos() <= 2 * medianDiskNanos
                 && (!large || near(server(name).lastingNanos(), medianLastingNanos));
     }
 
-    private boolean looksSound(String name) {
-        // A leader would leave a slow disk by itself.
-        return available(name) && quick(server(name)) && server(name).diskNanos() <= 2 * medianDiskNanos;
-    }
-
-    private boolean available(String name) {
+    /** Whether it may be given a lead at all. */
+    boolean available(String name) {
         return measured(name)
-                && (cold || !server(name).cold())
+                && !slow(name)
                 && !weak(name)
                 && !survey.topology().map().retiring().contains(name);
-    }
-
-    boolean resting(String name) {
-        int rest = REST_SECONDS.get(Math.min(server(name).relapses() + (large ? 1 : 0), REST_SECONDS.size() - 1));
-        return server(name).relievedAge() <= SECONDS.toNanos(rest);
     }
 
     Survey.Server server(String name) {
@@ -430,8 +392,10 @@ final class Standings {
                 + server(name).parts() + "), against " + millis(medianNanos) + " ms on the median server";
     }
 
-    String slowness(String name, double cost) {
-        return name + " takes " + Math.round(10 * cost) / 10.0 + " times as long for its work as the median server";
+    String slowness(String name, double costOfTurns) {
+        double cost = Math.max(probe(name, medianProbeNanos), costOfTurns);
+        return name + " has " + stolen(name) + "% of its time withheld, and takes " + Math.round(10 * cost) / 10.0
+                + " times as long for its work as the median server";
     }
 
     static String millis(long nanos) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster.placement;
 
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.protocol.DistrictFrame.Work;
 import dev.hopmail.core.roster.state.Balance;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param restingHosts those that have just moved
  * @param formed the groups that are known to have a log
  * @param refused by group, the servers that the rules of placement have lately kept out of it
+ * @param settledAges by group, since its first member or its leader last changed
  * @param steadyNanos since a server last came or went, or the roster's leader took office
  */
 public record Survey(
@@ -27,6 +29,7 @@ public record Survey(
         Set<String> restingHosts,
         Set<Integer> formed,
         Map<Integer, Set<String>> refused,
+        Map<Integer, Long> settledAges,
         long steadyNanos) {
     public static final long NEVER = Long.MAX_VALUE;
     public static final long UNMEASURED = -1;
@@ -44,12 +47,12 @@ public record Survey(
      * @param probeNanos what its processor has taken for a fixed piece of work in the last minute, or 0
      * @param stolenPercent how much of its processor time has been withheld in the last half minute
      * @param stolenNowPercent the same, for most of the last five seconds
+     * @param stolenLatestPercent the same, in the last two
      * @param cold whether it has just started
-     * @param trialNanos the median of the first seconds after it was last given a lead, or 0
      * @param parts the latest delay's, for people
      * @param abroadNanos its latest round trip to the nearest other region, or 0. A full line shows here at once
      * @param usualAbroadNanos the same, on most seconds of the last minute
-     * @param relapses how often in a row it has proved slow again after it was relieved of a lead
+     * @param resting whether it has lately been relieved of a lead for being slow, and may look quick only for that
      * @param overloaded whether its processor has lately failed to carry a depot
      * @param weakness why it stays behind as a follower, or lately did. Otherwise empty
      * @param behindIn the groups in which it is behind now
@@ -64,19 +67,22 @@ public record Survey(
             long probeNanos,
             long stolenPercent,
             long stolenNowPercent,
+            long stolenLatestPercent,
             boolean cold,
-            long trialNanos,
             String parts,
             long diskNanos,
             long abroadNanos,
             long usualAbroadNanos,
             List<Integer> leads,
-            long relievedAge,
-            int relapses,
+            boolean resting,
             boolean overloaded,
             String weakness,
             Set<Integer> behindIn,
             boolean shunned) {
+        long mostStolenPercent() {
+            return Math.max(stolenPercent, Math.max(stolenNowPercent, stolenLatestPercent));
+        }
+
         boolean lagging() {
             return !behindIn.isEmpty();
         }
@@ -86,6 +92,9 @@ public record Survey(
      * One depot.
      *
      * @param current false if its report is old, or from before its last change of hosts or leader
+     * @param lateMillis how long its work waits
+     * @param catchingUp whether that is long, and less than it has lately been
+     * @param dark whether most of its hosts are missing
      * @param turns the weight of its hosts' turns in the second for which it was that busy
      * @param work in proportion to its hosts' over the last minute or so, or as it was before an outage
      * @param hotReports those in a row in which its leader was very busy
@@ -100,6 +109,9 @@ public record Survey(
             boolean current,
             int busy,
             boolean behind,
+            long lateMillis,
+            boolean catchingUp,
+            boolean dark,
             long turns,
             long work,
             int hotReports,
@@ -110,6 +122,11 @@ public record Survey(
             long stuckAge,
             long ledAge,
             long overloadAge) {
+        /** Whether its mail is late, or its leader has no time to spare, and that is not passing. */
+        boolean late() {
+            return !catchingUp && (lateMillis >= Work.LATE_MILLIS || (hot() && busy >= HostMoves.SATURATED));
+        }
+
         boolean hot() {
             return current && hotReports >= HostMoves.HOT_REPORTS;
         }
@@ -121,6 +138,22 @@ public record Survey(
 
     boolean knows(int depot) {
         return depots.containsKey(depot) && depot(depot).current();
+    }
+
+    boolean behind(int depot) {
+        return depots.containsKey(depot) && depot(depot).behind();
+    }
+
+    boolean late(int id) {
+        return knows(id) && depot(id).late();
+    }
+
+    boolean catchingUp(int id) {
+        return knows(id) && depot(id).catchingUp();
+    }
+
+    long settledAge(int group) {
+        return settledAges.getOrDefault(group, NEVER);
     }
 
     /** The depots that take in a dark district's agents are busy for a while, and a move would add to that. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Samples;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
@@ -29,6 +30,10 @@ public final class Surveyor {
     private static final long LAG_LIFE_NANOS = SECONDS.toNanos(5);
     private static final long HOST_REST_NANOS = MINUTES.toNanos(1);
     private static final long MEMORY_NANOS = MINUTES.toNanos(10);
+    /** By a relieved server's relapses. */
+    private static final List<Integer> REST_SECONDS = List.of(0, 100, 300, 600);
+    /** The time of what has not happened. */
+    private static final long NEVER = Long.MIN_VALUE;
 
     private static final class Server {
         final Samples recent = new Samples(RECENT_REPORTS);
@@ -40,19 +45,18 @@ public final class Surveyor {
         final Samples probes = new Samples(LASTING_REPORTS);
         final Map<Integer, Long> laggedAt = new TreeMap<>();
         RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, 0, 0, false, List.of());
+        int stolenLatest;
         int reports;
-        int trialReports;
-        long trialNanos;
         String weakness = "";
-
-        @Nullable
-        Long heardAt;
+        long heardAt = NEVER;
     }
 
     private static final class Depot {
-        DistrictFrame.Work report = new DistrictFrame.Work(0, false, Map.of());
+        final Samples lateness = new Samples(3);
+        DistrictFrame.Work report = new DistrictFrame.Work(0, false, Map.of(), 0);
         long turns;
         long work;
+        boolean dark;
         int hotReports;
         int shortReports;
         /** The reports still to come that do not show its last change. */
@@ -62,21 +66,11 @@ public final class Surveyor {
         long hotAt;
         long ledAt;
         String leader = "";
-
-        @Nullable
-        Long behindAt;
-
-        @Nullable
-        Long darkenedAt;
-
-        @Nullable
-        Long outageAt;
-
-        @Nullable
-        Long stuckAt;
-
-        @Nullable
-        Long overloadAt;
+        long behindAt = NEVER;
+        long darkenedAt = NEVER;
+        long outageAt = NEVER;
+        long stuckAt = NEVER;
+        long overloadAt = NEVER;
 
         Depot(long now) {
             hotAt = now;
@@ -84,12 +78,18 @@ public final class Surveyor {
         }
     }
 
+    private record Lead(String first, String leader, long since) {}
+
     private final Env env;
     private final Map<String, Server> servers = new TreeMap<>();
     private final Map<Integer, Depot> depots = new TreeMap<>();
     private final Map<String, Long> hostWork = new HashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final Map<Integer, Set<String>> refused = new HashMap<>();
+    private final Map<Integer, Lead> leads = new HashMap<>();
+    /** Whether a report since the last survey may call for a move at once. */
+    boolean alarmed;
+
     private long refusedAt;
     private Set<String> lastUp = Set.of();
     private long steadySince;
@@ -111,15 +111,14 @@ public final class Surveyor {
         server.chronic.add(delay);
         server.stolen.add(vitals.stolenPercent());
         server.stolenNow.add(vitals.stolenPercent());
+        server.stolenLatest = (vitals.stolenPercent() + server.vitals.stolenPercent()) / 2;
+        alarmed |= vitals.stolenPercent() > Standings.MUCH_STOLEN
+                && !vitals.leads().isEmpty();
         server.abroad.add(vitals.abroadNanos());
         if (vitals.probeNanos() > 0) {
             server.probes.add(vitals.probeNanos());
         }
         server.reports = Math.min(server.reports + 1, CHRONIC_REPORTS);
-        if (server.trialReports > 0) {
-            server.trialReports--;
-            server.trialNanos = server.recent.quantile(0.625);
-        }
         server.vitals = vitals;
         server.heardAt = env.nanos();
     }
@@ -130,11 +129,14 @@ public final class Surveyor {
     }
 
     public void heard(int id, String leader, DistrictFrame.Work report, int districtSize) {
-        Depot depot = depots.computeIfAbsent(id, _ -> new Depot(env.nanos()));
-        Long now = env.nanos();
+        Depot depot = depot(id);
+        long now = env.nanos();
+        depot.dark = leader.equals(depot.leader) ? 2 * report.hosts().size() < districtSize : depot.dark;
         depot.ledAt = leader.equals(depot.leader) ? depot.ledAt : now;
         depot.leader = leader;
         depot.report = report;
+        depot.lateness.add(report.lateMillis());
+        alarmed |= report.lateMillis() >= DistrictFrame.Work.LATE_MILLIS;
         depot.turns =
                 report.hosts().values().stream().mapToLong(Long::longValue).sum();
         depot.heardAt = now;
@@ -171,11 +173,7 @@ public final class Surveyor {
     }
 
     void stuck(int id) {
-        depots.computeIfAbsent(id, _ -> new Depot(env.nanos())).stuckAt = env.nanos();
-    }
-
-    void overloaded(int id) {
-        depots.computeIfAbsent(id, _ -> new Depot(env.nanos())).overloadAt = env.nanos();
+        depot(id).stuckAt = env.nanos();
     }
 
     void refused(int group, List<String> newcomers) {
@@ -185,14 +183,20 @@ public final class Surveyor {
 
     /** One spell of slowness may take a few rounds to relieve. */
     RosterRecord.Relieved relieved(Balance balance, PlacementPlanner.Step step) {
-        server(step.to()).trialReports = RECENT_REPORTS;
+        if (step.blame() == PlacementPlanner.Blame.OVERLOADED) {
+            depot(step.next().id()).overloadAt = env.nanos();
+        }
         RosterRecord.Relieved last = balance.relieved.get(step.from());
         long age = age(last);
         int relapses = last == null || age > 2 * MEMORY_NANOS ? 0 : last.relapses() + (age > 2 * FRESH_NANOS ? 1 : 0);
         // A second lead that it loses does not shorten its rest.
-        boolean overloaded =
-                step.overloaded() || (last != null && last.overloaded() && age < Standings.OVERLOAD_REST_NANOS);
+        boolean overloaded = step.blame() == PlacementPlanner.Blame.OVERLOADED || overloaded(last);
         return new RosterRecord.Relieved(step.from(), env.micros(), relapses, overloaded);
+    }
+
+    /** A processor that could not carry a depot will not soon be faster. */
+    private boolean overloaded(RosterRecord.@Nullable Relieved relief) {
+        return relief != null && relief.overloaded() && age(relief) < MINUTES.toNanos(60);
     }
 
     /** Another leader's clock may have been far ahead. */
@@ -203,6 +207,7 @@ public final class Surveyor {
     Survey survey(RosterState state, Set<String> up, Set<Integer> formed) {
         steadySince = up.equals(lastUp) ? steadySince : env.nanos();
         lastUp = up;
+        alarmed = false;
         movedAt.values().removeIf(at -> age(at) > HOST_REST_NANOS);
         refused.values().removeIf(_ -> age(refusedAt) > MEMORY_NANOS);
         Map<String, Survey.Server> surveyed = new TreeMap<>();
@@ -220,7 +225,25 @@ public final class Surveyor {
                 movedAt.keySet(),
                 formed,
                 refused,
+                settledAges(state, surveyed),
                 age(steadySince));
+    }
+
+    private Map<Integer, Long> settledAges(RosterState state, Map<String, Survey.Server> surveyed) {
+        Map<Integer, String> leaders = new HashMap<>();
+        surveyed.forEach((name, server) -> server.leads().forEach(group -> leaders.put(group, name)));
+        Map<Integer, Long> ages = new HashMap<>();
+        for (ClusterMap.Group group : state.map().groups()) {
+            // A newcomer can lead only once it has joined.
+            String first = group.moving() ? "" : group.members().getFirst();
+            Lead lead = leads.merge(
+                    group.id(),
+                    new Lead(first, leaders.getOrDefault(group.id(), first), env.nanos()),
+                    (old, now) ->
+                            old.first().equals(now.first()) && old.leader().equals(now.leader()) ? old : now);
+            ages.put(group.id(), age(lead.since()));
+        }
+        return ages;
     }
 
     private Survey.Server sumUp(String name, RosterState state) {
@@ -239,16 +262,15 @@ public final class Surveyor {
                 server.probes.quantile(0.5),
                 server.stolen.quantile(0.5),
                 server.stolenNow.quantile(0.5),
+                server.stolenLatest,
                 fresh && vitals.cold(),
-                server.trialNanos,
                 "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),
                 vitals.diskNanos(),
                 vitals.abroadNanos(),
                 server.abroad.quantile(0.375),
                 fresh ? vitals.leads() : List.of(),
-                age(relief),
-                relief == null ? 0 : relief.relapses(),
-                relief != null && relief.overloaded() && age(relief) < Standings.OVERLOAD_REST_NANOS,
+                relief != null && age(relief) < SECONDS.toNanos(REST_SECONDS.get(Math.min(relief.relapses(), 3))),
+                overloaded(relief),
                 // The first moves end its reports, perhaps before all its groups could spare a vote.
                 !server.laggedAt.isEmpty() || sinceWeakMove < MEMORY_NANOS ? server.weakness : "",
                 Set.copyOf(server.laggedAt.keySet()),
@@ -256,10 +278,15 @@ public final class Surveyor {
     }
 
     private Survey.Depot sumUp(Depot depot) {
+        long late = depot.report.lateMillis();
         return new Survey.Depot(
                 depot.outdated == 0 && age(depot.heardAt) < FRESH_NANOS,
                 depot.report.busy(),
                 depot.report.behind(),
+                // Before level 9 a leader says only that it is behind.
+                late == 0 && depot.report.behind() ? 1_000 : late,
+                late >= DistrictFrame.Work.LATE_MILLIS && late < depot.lateness.quantile(0.5),
+                depot.dark,
                 depot.turns,
                 depot.work,
                 depot.hotReports,
@@ -272,11 +299,15 @@ public final class Surveyor {
                 age(depot.overloadAt));
     }
 
+    private Depot depot(int id) {
+        return depots.computeIfAbsent(id, _ -> new Depot(env.nanos()));
+    }
+
     private Server server(String name) {
         return servers.computeIfAbsent(name, _ -> new Server());
     }
 
-    private long age(@Nullable Long at) {
-        return at == null ? Survey.NEVER : env.nanos() - at;
+    private long age(long at) {
+        return at == NEVER ? Survey.NEVER : env.nanos() - at;
     }
 }

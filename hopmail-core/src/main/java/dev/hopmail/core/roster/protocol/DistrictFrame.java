@@ -62,9 +62,17 @@ public sealed interface DistrictFrame extends Frame {
      * @param busy the percentage of the time for which it worked
      * @param behind its hosts hold their timers back
      * @param hosts the weight of each one's turns, if it was in session throughout
+     * @param lateMillis how long its hosts' timers wait on average, or its own work if that is longer. At least 1
      */
     @Tag(196)
-    record Work(int busy, boolean behind, Map<String, Long> hosts) implements DistrictFrame {
+    record Work(
+            int busy,
+            boolean behind,
+            Map<String, Long> hosts,
+            @Since(9) long lateMillis) implements DistrictFrame {
+        /** Mail is late from here on, since a message meets such a wait two or three times. */
+        public static final int LATE_MILLIS = 100;
+
         /** A leader that is less busy than this can take work from others. */
         public static final int CALM = 45;
     }

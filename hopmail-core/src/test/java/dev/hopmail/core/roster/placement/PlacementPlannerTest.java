@@ -45,7 +45,7 @@ final class PlacementPlannerTest {
 
     private final Balance balance = new Balance();
     private final Map<String, Long> delays = new HashMap<>();
-    private final Map<String, Long> relievedAges = new HashMap<>();
+    private final Set<String> resting = new HashSet<>();
     private final Map<Integer, Survey.Depot> depots = new TreeMap<>();
     private final Map<String, Long> hostWork = new HashMap<>();
     private final Map<String, Long> probes = new HashMap<>();
@@ -54,6 +54,10 @@ final class PlacementPlannerTest {
     private final Map<String, Long> stolen = new HashMap<>();
     private final Map<String, Long> stolenNow = new HashMap<>();
     private final Map<String, List<Integer>> strays = new HashMap<>();
+    private final Map<String, Long> stolenLatest = new HashMap<>();
+    private final Map<Integer, Long> lateMillis = new HashMap<>();
+    private final Map<Integer, Long> settledAges = new HashMap<>();
+    private boolean falling;
     private boolean chronic = true;
     private Topology topology = GRID;
     private long steadyNanos = LONG_AGO;
@@ -72,6 +76,9 @@ final class PlacementPlannerTest {
                         true,
                         busy,
                         false,
+                        lateMillis.getOrDefault(depot, 10L),
+                        falling && lateMillis.containsKey(depot),
+                        outageAge == 0,
                         GRID.district(depot).stream()
                                 .mapToLong(host -> hostWork.getOrDefault(host.name(), 10L))
                                 .sum(),
@@ -86,6 +93,22 @@ final class PlacementPlannerTest {
                         Survey.NEVER));
     }
 
+    private void late(int depot, int busy) {
+        lateMillis.put(depot, 500L);
+        report(depot, busy, Survey.NEVER);
+    }
+
+    /** Its first member dies, and one that leads another depot is elected. */
+    private void stray(int depot) {
+        String crowded = GRID.members(depot).stream()
+                .skip(1)
+                .filter(depotLeaders()::contains)
+                .findAny()
+                .orElseThrow();
+        strays.put(crowded, List.of(depot));
+        delays.remove(first(depot));
+    }
+
     private Survey survey() {
         Map<String, Survey.Server> servers = new TreeMap<>();
         delays.forEach((name, nanos) -> servers.put(
@@ -98,22 +121,22 @@ final class PlacementPlannerTest {
                         chronic ? nanos : 0,
                         probes.getOrDefault(name, MILLI),
                         stolen.getOrDefault(name, 0L),
-                        stolenNow.getOrDefault(name, 0L),
+                        stolenNow.getOrDefault(name, stolen.getOrDefault(name, 0L)),
+                        stolenLatest.getOrDefault(name, stolenNow.getOrDefault(name, stolen.getOrDefault(name, 0L))),
                         cold.contains(name),
-                        0,
                         "",
                         0,
                         abroadNanos,
                         abroadNanos,
                         strays.getOrDefault(name, List.of()),
-                        relievedAges.getOrDefault(name, Survey.NEVER),
-                        0,
+                        resting.contains(name),
                         false,
                         "",
                         Set.of(),
                         false)));
         Set<Integer> formed = topology.map().groups().stream().map(Group::id).collect(Collectors.toSet());
-        return new Survey(topology, balance, servers, depots, hostWork, Set.of(), formed, Map.of(), steadyNanos);
+        return new Survey(
+                topology, balance, servers, depots, hostWork, Set.of(), formed, Map.of(), settledAges, steadyNanos);
     }
 
     private Plan plan() {
@@ -137,6 +160,19 @@ final class PlacementPlannerTest {
                             step.next().id(), (_, _) -> "".equals(step.displaced()) ? null : step.displaced()));
         }
         return rounds;
+    }
+
+    /** Begins that group's step of the next round, in which no other depot moves. */
+    private Step take(int group) {
+        List<Step> steps = plan().steps().stream()
+                .filter(step -> GRID.depots().contains(step.next().id()))
+                .toList();
+        assertThat(steps).singleElement().matches(step -> step.next().id() == group);
+        Step step = steps.getFirst();
+        topology = topology.edited(
+                topology.map().withLists(List.of(), List.of(step.next()), List.of(), List.of(), List.of()));
+        balance.displaced.compute(group, (_, _) -> "".equals(step.displaced()) ? null : step.displaced());
+        return step;
     }
 
     private String first(int group) {
@@ -227,8 +263,8 @@ final class PlacementPlannerTest {
         List<List<Step>> rounds = settle();
 
         assertThat(rounds)
-                .allMatch(steps ->
-                        steps.stream().mapToInt(step -> step.copies() ? 2 : 1).sum() <= 25);
+                .allMatch(steps -> steps.size() <= 25
+                        && steps.stream().filter(Step::copies).count() <= 12);
         List<String> leaders = depotLeaders();
         assertThat(leaders).doesNotHaveDuplicates();
         assertThat(topology.depots()).allMatch(depot -> topology.regionOf(depot).equals(GRID.regionOf(depot)));
@@ -248,33 +284,138 @@ final class PlacementPlannerTest {
         delays.put(first(depot), 30 * MILLI);
         assertThat(plan().steps()).singleElement().matches(step -> step.to().equals(heir));
 
-        relievedAges.put(heir, MINUTES.toNanos(1));
+        resting.add(heir);
 
         assertThat(plan().steps()).singleElement().matches(step -> !step.to().equals(heir));
     }
 
     @Test
-    void slownessThatMayPassMovesLeadersButNoMembersAndNoHeirs() {
+    void slownessThatMayPassMovesLeadersButNoMembers() {
         chronic = false;
+        GRID.map().groups().forEach(group -> settledAges.put(group.id(), MINUTES.toNanos(1)));
         abroadNanos = 0;
         delays.replaceAll((_, _) -> 6 * MILLI);
         IntStream.range(0, 25).forEach(i -> delays.put("server-" + 8 * i, 15 * MILLI));
-        IntStream.range(0, 25).forEach(i -> relievedAges.put("server-" + 8 * i, 0L));
+        IntStream.range(0, 25).forEach(i -> resting.add("server-" + 8 * i));
 
         assertThat(settle().stream().flatMap(List::stream))
                 .isNotEmpty()
-                .allMatch(step -> step.action().equals(GroupMoves.LEADER));
+                .filteredOn(Step::copies)
+                .isEmpty();
     }
 
     @Test
-    void theSlowestProcessorsNeitherLeadNorInheritDepots() {
+    void theSlowestProcessorsInheritNoDepotsAndLoseOnlyThoseWhoseMailIsLate() {
         IntStream.range(0, 15).forEach(i -> probes.put("server-" + 13 * i, 2 * MILLI));
+        List<String> before = depotLeaders();
+        settle();
+        assertThat(depotLeaders()).isEqualTo(before);
 
+        GRID.depots().stream().filter(depot -> probes.containsKey(first(depot))).forEach(depot -> late(depot, 30));
         settle();
 
         assertThat(depotLeaders()).doesNotHaveDuplicates().noneMatch(probes::containsKey);
         assertThat(topology.depots())
                 .noneMatch(depot -> probes.containsKey(topology.members(depot).get(1)));
+    }
+
+    @Test
+    void lateMailAndOneReportOfWithheldTimeMoveALeaderBetweenRoundsButNeitherDoesAlone() {
+        abroadNanos = 0;
+        int depot = GRID.depots().getFirst();
+        late(depot, 30);
+        assertThat(plan().steps()).isEmpty();
+
+        stolenLatest.put(first(depot), 20L);
+        assertThat(PlacementPlanner.plan(survey(), false).steps())
+                .singleElement()
+                .matches(step -> step.to().equals(GRID.members(depot).get(1)));
+
+        lateMillis.clear();
+        report(depot, 30, Survey.NEVER);
+        assertThat(plan().steps()).isEmpty();
+    }
+
+    @Test
+    void anHeirThatHasJustBegunToStarveIsPassedOver() {
+        int depot = GRID.depots().getFirst();
+        stolenNow.put(first(depot), 40L);
+        stolenLatest.put(GRID.members(depot).get(1), 35L);
+
+        assertThat(plan().steps())
+                .filteredOn(step -> step.next().id() == depot)
+                .singleElement()
+                .matches(step -> !step.to().equals(GRID.members(depot).get(1)));
+    }
+
+    @Test
+    void aDepotWhoseBacklogIsFallingStaysUnlessItSharesItsServer() {
+        int depot = GRID.depots().getFirst();
+        falling = true;
+        late(depot, 95);
+        probes.put(first(depot), 2 * MILLI);
+        stolenNow.put(first(depot), 30L);
+        assertThat(plan().steps()).noneMatch(step -> step.next().id() == depot);
+        assertThat(plan().hosts().moves()).isEmpty();
+
+        stray(depot);
+
+        assertThat(plan().steps()).anyMatch(step -> step.next().id() == depot && !step.copies());
+    }
+
+    @Test
+    void aDepotWhoseHostsAreDarkStaysWhereItWasElected() {
+        int depot = GRID.depots().getFirst();
+        stray(depot);
+        report(depot, 5, 0);
+
+        assertThat(plan().steps()).noneMatch(step -> step.action().equals(Step.LEADER));
+    }
+
+    @Test
+    void aNewMemberThatIsLateInTakingTheLeadIsNotReplaced() {
+        abroadNanos = 0;
+        int depot = GRID.depots().getFirst();
+        long delay = delays.get(first(depot));
+        stray(depot);
+        delays.put(first(depot), delay);
+        cold.add(GRID.members(depot).get(1));
+        settledAges.put(depot, 12_000 * MILLI);
+
+        assertThat(plan().steps()).noneMatch(step -> step.next().id() == depot && step.copies());
+    }
+
+    @Test
+    void aHomeMakesWayForADepotThatComesToItsServer() {
+        abroadNanos = 0;
+        GRID.depots().stream().filter(id -> id % 10 == 0).forEach(depot -> stolenNow.put(first(depot), 50L));
+
+        settle();
+
+        assertThat(topology.homes()).map(this::first).doesNotContainAnyElementsOf(depotLeaders());
+    }
+
+    @Test
+    void aLateDepotThatSharesItsServerGetsANewMemberInPlaceOfADarkOne() {
+        abroadNanos = 0;
+        steadyNanos = 0;
+        int depot = GRID.depots().getFirst();
+        List<String> members = GRID.members(depot);
+        int guest = GRID.depots().stream()
+                .filter(id -> id != depot && GRID.members(id).contains(first(depot)))
+                .findAny()
+                .orElseThrow();
+        strays.put(first(depot), List.of(depot, guest));
+        GRID.members(guest).stream().filter(name -> !name.equals(first(depot))).forEach(cold::add);
+        cold.addAll(members.subList(2, 4));
+        delays.remove(members.get(1));
+        assertThat(plan().steps()).noneMatch(step -> step.next().id() == depot);
+
+        late(depot, 95);
+
+        assertThat(plan().steps())
+                .anyMatch(step ->
+                        step.next().id() == depot && step.next().leaving().equals(List.of(members.get(1))));
     }
 
     @Test
@@ -300,6 +441,7 @@ final class PlacementPlannerTest {
         List<List<Step>> rounds = settle();
 
         assertThat(rounds.getFirst())
+                .filteredOn(step -> GRID.depots().contains(step.next().id()))
                 .hasSameSizeAs(struck)
                 .noneMatch(step -> step.next().joining().contains(step.to()));
         assertThat(depotLeaders()).doesNotHaveDuplicates().noneMatch(stolenNow::containsKey);
@@ -310,11 +452,9 @@ final class PlacementPlannerTest {
         abroadNanos = 0;
         int depot = GRID.depots().getFirst();
         GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 50L));
-        Step stopover = plan().steps().getFirst();
-        topology = topology.edited(
-                topology.map().withLists(List.of(), List.of(stopover.next()), List.of(), List.of(), List.of()));
-        String newcomer = stopover.next().joining().getFirst();
-        balance.displaced.put(depot, newcomer);
+        Step stopover = take(depot);
+        strays.put(stopover.to(), List.of(depot));
+        String newcomer = take(depot).next().joining().getFirst();
         int own = GRID.depots().stream()
                 .filter(id -> GRID.members(id).getFirst().equals(stopover.to()))
                 .findAny()
@@ -329,28 +469,21 @@ final class PlacementPlannerTest {
     }
 
     @Test
-    void aServerIsBarredForAnHourForASlowProcessorButNotForWithheldTime() {
+    void aServerIsBarredForAnHourForSlowTurnsButNotForWithheldTime() {
         int depot = GRID.depots().getFirst();
         report(depot, 90, Survey.NEVER);
         stolen.put(first(depot), 35L);
-        assertThat(plan().steps()).singleElement().matches(step -> !step.overloaded());
+        assertThat(plan().steps()).singleElement().matches(step -> step.blame() == PlacementPlanner.Blame.NONE);
 
         stolen.clear();
-        probes.put(first(depot), 2 * MILLI);
-        assertThat(plan().steps()).singleElement().matches(Step::overloaded);
+        assertThat(plan().steps()).singleElement().matches(step -> step.blame() == PlacementPlanner.Blame.OVERLOADED);
     }
 
     @Test
     void aDepotThatStraysToAnotherDepotsServerIsMovedOnAtOnce() {
         steadyNanos = 0;
         int depot = GRID.depots().getFirst();
-        String crowded = GRID.members(depot).stream()
-                .skip(1)
-                .filter(depotLeaders()::contains)
-                .findAny()
-                .orElseThrow();
-        strays.put(crowded, List.of(depot));
-        delays.remove(first(depot));
+        stray(depot);
 
         assertThat(plan().steps())
                 .singleElement()
@@ -366,17 +499,15 @@ final class PlacementPlannerTest {
         assertThat(plan().steps()).isEmpty();
     }
 
-    /** The heir's half-speed processor is a common one, so only the depots' load can rule it out. */
+    /** The heir's half-speed processor is a common one. */
     @ParameterizedTest
-    @CsvSource({"10, true", "40, false"})
-    void aDepotGoesToASlowerProcessorOnlyIfThatCouldCarryItInASurge(int busy, boolean toTheHeir) {
+    @CsvSource({"2, true", "1, false"})
+    void aDepotLeavesASlowLineOnlyForAProcessorThatIsAboutAsFast(long ownMillis, boolean toTheHeir) {
         int depot = GRID.depots().getFirst();
         String heir = GRID.members(depot).get(1);
         IntStream.range(0, 70).forEach(i -> probes.put("server-" + 2 * i, 2 * MILLI));
         probes.put(heir, 2 * MILLI);
-        GRID.depots().forEach(each -> report(each, busy, Survey.NEVER));
-        // Its hosts are dark, so it looks light.
-        report(depot, 1, 0);
+        probes.put(first(depot), ownMillis * MILLI);
         delays.put(first(depot), 30 * MILLI);
 
         assertThat(plan().steps()).singleElement().matches(step -> step.to().equals(heir) == toTheHeir);

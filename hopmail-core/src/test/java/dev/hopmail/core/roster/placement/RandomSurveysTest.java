@@ -79,7 +79,7 @@ final class RandomSurveysTest {
             do {
                 story.advance(1);
                 assertThat(++rounds)
-                        .as("rounds after the last change, with seed %d", seed)
+                        .as("rounds after the last change, with seed %d. The last was %s", seed, story.steps)
                         .isLessThan(ROUNDS);
             } while (story.plan());
         }
@@ -93,6 +93,7 @@ final class RandomSurveysTest {
         private final Map<Integer, Survey.Depot> depots = new TreeMap<>();
         private final Map<String, Long> relievedAt = new HashMap<>();
         private Topology topology;
+        private List<Step> steps = List.of();
         private long seconds;
 
         Story(Topology founding, int seed) {
@@ -112,16 +113,19 @@ final class RandomSurveysTest {
                 int draw = random.nextInt(150);
                 return draw < Condition.values().length ? Condition.values()[draw] : draw < 9 ? Condition.STARVED : old;
             });
-            topology.depots().forEach(id -> depots.put(id, depot()));
+            topology.depots().forEach(id -> depots.put(id, depot(Survey.NEVER)));
         }
 
-        private Survey.Depot depot() {
+        private Survey.Depot depot(long overloadAge) {
             boolean hot = random.nextInt(10) == 0;
             long never = Survey.NEVER;
             return new Survey.Depot(
                     random.nextInt(10) > 0,
                     hot ? 90 : 30,
                     random.nextInt(10) == 0,
+                    random.nextInt(10) == 0 ? 500 : 10,
+                    random.nextBoolean(),
+                    random.nextInt(20) == 0,
                     1_000,
                     random.nextLong(800, 1_200),
                     hot ? HostMoves.HOT_REPORTS : 0,
@@ -131,7 +135,7 @@ final class RandomSurveysTest {
                     never,
                     never,
                     SECONDS.toNanos(random.nextInt(100)),
-                    never);
+                    overloadAge);
         }
 
         /** One in that many copies ends, and as many handovers. */
@@ -156,7 +160,7 @@ final class RandomSurveysTest {
         boolean plan() {
             Survey survey = survey();
             assertThat(new Standings(survey).ranking()).allMatch(standing -> standing.load() >= 0);
-            List<Step> steps = PlacementPlanner.plan(survey, true).steps();
+            steps = PlacementPlanner.plan(survey, true).steps();
             assertThat(steps).extracting(step -> step.next().id()).doesNotHaveDuplicates();
             List<Group> before = topology.map().groups();
             steps.forEach(this::take);
@@ -172,15 +176,18 @@ final class RandomSurveysTest {
                     .orElseThrow();
             assertThat(next.members()).doesNotHaveDuplicates().contains(step.to());
             assertThat(next.joining()).hasSizeLessThan(2);
-            if (step.action().equals(GroupMoves.LEADER)) {
+            if (step.action().equals(Step.LEADER)) {
                 assertThat(next.members()).containsExactlyInAnyOrderElementsOf(old.members());
                 assertThat(step.copies()).as("%s copies", step).isFalse();
             } else if (!old.members().containsAll(next.members())) {
                 assertThat(step.copies()).as("%s copies", step).isTrue();
             }
             String owed = balance.displaced.getOrDefault(next.id(), "");
-            if (step.from().equals(old.members().getFirst()) && !step.to().equals(owed)) {
+            if (step.blame() != PlacementPlanner.Blame.NONE) {
                 relievedAt.put(step.from(), seconds);
+            }
+            if (step.blame() == PlacementPlanner.Blame.OVERLOADED) {
+                depots.put(next.id(), depot(0));
             }
             if (step.displaced() != null) {
                 owed = step.displaced();
@@ -215,7 +222,16 @@ final class RandomSurveysTest {
             Set<Integer> formed =
                     topology.map().groups().stream().map(Group::id).collect(Collectors.toSet());
             return new Survey(
-                    topology, balance, servers, depots, Map.of(), Set.of(), formed, Map.of(), SECONDS.toNanos(seconds));
+                    topology,
+                    balance,
+                    servers,
+                    depots,
+                    Map.of(),
+                    Set.of(),
+                    formed,
+                    Map.of(),
+                    Map.of(),
+                    SECONDS.toNanos(seconds));
         }
 
         private Survey.Server server(String name) {
@@ -233,15 +249,14 @@ final class RandomSurveysTest {
                     MILLI,
                     0,
                     condition == Condition.STARVED ? 50 : 0,
+                    condition == Condition.STARVED ? 50 : 0,
                     condition == Condition.COLD,
-                    0,
                     "",
                     0,
                     MILLI,
                     MILLI,
                     leads,
-                    relievedAt.containsKey(name) ? SECONDS.toNanos(seconds - relievedAt.get(name)) : Survey.NEVER,
-                    0,
+                    seconds - relievedAt.getOrDefault(name, -100L) < 100,
                     false,
                     lags ? "its disk is slow" : "",
                     lags ? Set.copyOf(topology.depotsOn(name)) : Set.of(),

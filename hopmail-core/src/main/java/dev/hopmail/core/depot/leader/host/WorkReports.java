@@ -24,6 +24,8 @@ public final class WorkReports {
     private Map<String, Reading> readings = Map.of();
     private long readNanos;
     private long busyNanos;
+    private long tickedAt;
+    private double waitedSquared;
     private int depots;
     private int districtSize;
     private List<ClusterMap.Host> moving = List.of();
@@ -34,11 +36,16 @@ public final class WorkReports {
         this.context = context;
         this.hosts = hosts;
         this.readNanos = context.env().nanos();
+        this.tickedAt = readNanos;
         this.busyNanos = context.env().busyNanos();
     }
 
     public void tick(boolean behind) {
-        long elapsed = context.env().nanos() - readNanos;
+        long now = context.env().nanos();
+        // Work is the likelier to meet a pause the longer that is.
+        waitedSquared += (double) Math.max(now - tickedAt, context.env().inboxNanos()) * (now - tickedAt);
+        tickedAt = now;
+        long elapsed = now - readNanos;
         if (elapsed < INTERVAL_NANOS) {
             return;
         }
@@ -49,7 +56,7 @@ public final class WorkReports {
         int most = context.env().warmingUp() ? DistrictFrame.Work.CALM : 100;
         long needed = (long) (worked * context.gathering().neededShare());
         DistrictFrame.Work work =
-                new DistrictFrame.Work(Math.clamp(100 * needed / elapsed, 0, most), behind, readHosts(elapsed));
+                new DistrictFrame.Work(Math.clamp(100 * needed / elapsed, 0, most), behind, readHosts(elapsed), readLateMillis(elapsed));
         Topology topology = context.topology();
         if (depots != topology.depots().size()
                 || !moving.equals(topology.movingHosts())
@@ -59,6 +66,7 @@ public final class WorkReports {
             districtSize = topology.district(context.group()).size();
             eager = INTERVALS_AFTER_A_MOVE;
         } else if (behind
+                || work.lateMillis() >= DistrictFrame.Work.LATE_MILLIS
                 || work.busy() >= DistrictFrame.Work.CALM
                 || 4 * work.hosts().size() < 3 * districtSize) {
             // Also the next, which may say that this has ended.
@@ -69,6 +77,17 @@ public final class WorkReports {
             skipped = 0;
             context.tellRoster(work);
         }
+    }
+
+    private long readLateMillis(long elapsedNanos) {
+        double ownMicros = waitedSquared / elapsedNanos / 1_000;
+        waitedSquared = 0;
+        double heldMicros = hosts.sessions().stream()
+                .filter(HostSession::inSession)
+                .mapToLong(session -> session.uplink == null ? 0 : session.uplink.timersHeldMicros)
+                .average()
+                .orElse(0);
+        return 1 + (long) Math.max(ownMicros, heldMicros) / 1_000;
     }
 
     private Map<String, Long> readHosts(long elapsedNanos) {

@@ -1,0 +1,214 @@
+package dev.hopmail.core.roster.placement;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.roster.placement.PlacementPlanner.Blame;
+import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The one rule for a group's lead: it goes where it gains most, if that is more than the move's price. The unit is the harm that an
+ * average depot's mail suffers on a fit server of its own. Where the lead is, only proven harm counts, and elsewhere any sign of it,
+ * so no lead swings. See journal/one-rule-for-leaders.md.
+ */
+final class LeadMove {
+    private static final double HANDOVER_PRICE = 0.75;
+    /** For making the map agree with an election. */
+    private static final double ORDER_PRICE = 0.25;
+    // Each of these is worth a move, and less than sharing a server with another depot.
+    private static final double SLOW = 3;
+    private static final double COLD = 3;
+    private static final double FAR = 2.5;
+    private static final double DOUBT = 0.5;
+    // Away from its usual server, a lead takes the room of other groups' heirs. Only the second is worth a handover.
+    private static final double AWAY = 0.5;
+    private static final double AWAY_FOR_LONG = 1.1;
+    /** A first member that is only late in taking the lead is not replaced for this long. */
+    private static final long HOPE_NANOS = 40_000_000_000L;
+
+    private final Survey survey;
+    private final Standings standings;
+    private final MemberMoves members;
+    private final Group group;
+    private final String from;
+    private final String first;
+    private final String usual;
+    private final String leader;
+    private final boolean late;
+    private final boolean catchingUp;
+    /** Whether its processor counts against it. That takes no proof where the lead has yet to arrive. */
+    private final boolean blamed;
+
+    private LeadMove(Survey survey, Standings standings, MemberMoves members, Group group, String from) {
+        this.survey = survey;
+        this.standings = standings;
+        this.members = members;
+        this.group = group;
+        this.from = from;
+        first = group.members().getFirst();
+        usual = survey.balance().usualLeader(group);
+        leader = standings.leader(group);
+        late = from.equals(leader) && survey.late(group.id());
+        catchingUp = from.equals(leader) && survey.catchingUp(group.id());
+        blamed = late || (standings.starved(from) && !catchingUp) || !from.equals(leader);
+    }
+
+    /** Unless a round is {@code due}, only for harm as great as a slow server's. */
+    static Optional<Step> best(Survey survey, Standings standings, MemberMoves members, Group group, boolean due) {
+        String first = group.members().getFirst();
+        String leader = standings.leader(group);
+        boolean cannotWait = group.joining().contains(first) && standings.starved(leader);
+        return Stream.of(first, cannotWait ? leader : standings.seat(group))
+                .distinct()
+                .filter(standings::up)
+                .map(from -> new LeadMove(survey, standings, members, group, from))
+                .filter(move -> move.harm() >= SLOW || (due && !move.content()))
+                .flatMap(move -> move.best().stream())
+                .findFirst();
+    }
+
+    /** Most have nothing to gain, and are spared the search. */
+    private boolean content() {
+        return !blamed && !standings.slow(from) && from.equals(usual) && beside() < Standings.NO_DEPOT;
+    }
+
+    private int beside() {
+        return standings.seatedBeside(from, group);
+    }
+
+    private double harm() {
+        return handicap() * standings.crowding(beside(), group);
+    }
+
+    /** Late mail confirms the latest seconds' withheld time, so nothing waits for more. */
+    private double handicap() {
+        if (!blamed || !from.equals(leader)) {
+            return blamed ? standings.handicap(from) : 1;
+        }
+        return standings.handicap(from, late ? standings.costOfTurns(group) : 0, stolen());
+    }
+
+    private long stolen() {
+        return late
+                ? standings.server(from).stolenLatestPercent()
+                : standings.server(from).stolenNowPercent();
+    }
+
+    /** A copy takes seconds, so a member that has room comes before any other server. */
+    private Optional<Step> best() {
+        Optional<String> heir = group.members().stream()
+                .filter(member -> !member.equals(first) && !group.joining().contains(member) && gain(member) > 0)
+                .max(Comparator.comparing(this::roomy).thenComparingDouble(this::gain));
+        Optional<Step> handover = heir.map(member -> {
+            Group next = MemberMoves.placing(group, member, 0);
+            next = MemberMoves.placing(next, first, group.members().size() - 1);
+            return step(next, Step.LEADER, member.equals(usual) ? "" : usual);
+        });
+        return heir.filter(this::roomy).isPresent()
+                ? handover
+                : copy(heir.map(this::gain).orElse(0.0)).or(() -> handover);
+    }
+
+    /** The newcomer takes the usual leader's place, or that of a member that is down, since the group has no vote to spare. */
+    private Optional<Step> copy(double toBeat) {
+        boolean hoping = !standings.seat(group).equals(leader)
+                || (!first.equals(leader) && standings.up(first) && survey.settledAge(group.id()) < HOPE_NANOS);
+        // Only what lasts is worth a copy, unless mail suffers now.
+        boolean onLoan = members.inLoan(from) && (from.equals(usual) || beside() < Standings.NO_DEPOT);
+        boolean passing =
+                !standings.measured(usual) || standings.server(usual).cold() || (onLoan && !standings.worthACopy(from));
+        if (group.moving() || hoping || !standings.up(usual) || (passing && !late && !standings.starved(from))) {
+            return Optional.empty();
+        }
+        String old = group.members().stream()
+                .filter(member -> late && !standings.up(member))
+                .findFirst()
+                .orElse(usual);
+        Comparator<String> best = Comparator.comparingLong(server -> -Math.round(gain(server) / DOUBT));
+        return members.newcomer(group, old, 0, server -> gain(server) > toBeat, best)
+                .map(to -> step(MemberMoves.replacing(group, old, to, 0), Step.MEMBER, old.equals(usual) ? "" : usual));
+    }
+
+    private double gain(String to) {
+        if (to.equals(from) || !standings.available(to) || !(roomy(to) || shelters(to))) {
+            return 0;
+        }
+        // Without proof against this server's processor, another's counts only as far as it is worse.
+        double handicap = Math.max(1, standings.handicap(to) / (blamed ? 1 : standings.handicap(from)));
+        double crowding = standings.crowding(standings.loadBeside(to, group) * (100 + Standings.SLACK) / 100, group);
+        double there = handicap * (crowding + price(to)) + cold(to) + (standings.sound(to) ? 0 : DOUBT);
+        return harm() + cold(from) + (relieves(to) ? SLOW : 0) + homing(to) - there;
+    }
+
+    /** A starved leader makes a copy slowly, and its mail suffers meanwhile. */
+    private double price(String to) {
+        if (group.members().contains(to)) {
+            return to.equals(leader) ? ORDER_PRICE : HANDOVER_PRICE;
+        }
+        return blamed ? 0.1 + 0.9 * standings.withholding(stolen()) : 1;
+    }
+
+    /** Room is a share of the cluster's work, so in a small cluster nobody has any for a depot that does most of it. */
+    private boolean roomy(String to) {
+        return standings.hasRoom(to, group, 0) || (!standings.large && (standings.gross(from) || to.equals(leader)));
+    }
+
+    /** For a while, beside another depot that keeps up. Changing one neighbour for another gains too little to be sure of. */
+    private boolean shelters(String to) {
+        return standings.holdsTwo(to, group)
+                && (blamed || !standings.holdsTwo(from, group))
+                && standings.server(to).leads().stream().noneMatch(id -> id != group.id() && survey.behind(id));
+    }
+
+    /** A near quorum needs its leader back all the same. */
+    private double cold(String server) {
+        boolean near = !survey.topology().map().quorums().near().isEmpty();
+        return standings.restarted(server) && !server.equals(leader) && !(near && server.equals(from)) ? COLD : 0;
+    }
+
+    /** A message meets its leader's delay about twice as often as it travels the way to its hosts. */
+    private boolean relieves(String to) {
+        boolean lasts = group.members().contains(to) || standings.worthACopy(from);
+        if (catchingUp || !standings.slow(from) || !standings.sound(to) || !lasts) {
+            return false;
+        }
+        long gain = standings.server(from).highNanos() - standings.server(to).highNanos();
+        return outside(to) <= outside(from) || 2 * gain > standings.server(to).abroadNanos();
+    }
+
+    private int outside(String server) {
+        boolean hasHosts = !survey.topology().district(group.id()).isEmpty();
+        return hasHosts && !members.region(server).equals(members.region(usual)) ? 1 : 0;
+    }
+
+    /** What it gains by coming nearer its usual server, or loses by leaving that. */
+    private double homing(String to) {
+        boolean copy = !group.members().contains(to);
+        boolean remote = (standings.remote(from) || standings.remote(to)) && !relieves(to);
+        double far = remote ? FAR * (outside(from) - outside(to)) : 0;
+        boolean overdue = !from.equals(usual) && survey.settledAge(group.id()) > MemberMoves.LOAN_NANOS;
+        double away = !copy && (overdue || !standings.large) ? AWAY_FOR_LONG : AWAY;
+        double gain = far + (from.equals(usual) ? 0 : away) - (copy || to.equals(usual) ? 0 : away);
+        return catchingUp || group.moving() || !standings.sound(to) ? Math.min(gain, copy ? AWAY : 0) : gain;
+    }
+
+    /** A server that may look quick only because it leads nothing has to rest. */
+    private Step step(Group next, String action, String owed) {
+        String to = next.members().getFirst();
+        double turns = late ? standings.costOfTurns(group) : 0;
+        Blame blame = turns > 0 ? Blame.OVERLOADED : relieves(to) ? Blame.SLOW : Blame.NONE;
+        String why = to.equals(usual) ? standings.figures(to) : "it is led from outside " + members.region(usual);
+        if (relieves(to)) {
+            why = standings.figures(from);
+        } else if (cold(from) > 0) {
+            why = from + " has just started";
+        } else if (handicap() > standings.handicap(to)) {
+            why = standings.slowness(from, turns)
+                    + (late ? "; mail waits " + survey.depot(group.id()).lateMillis() + " ms" : "");
+        } else if (beside() > standings.loadBeside(to, group)) {
+            why = from + " leads " + beside() + "% of a depot's load besides";
+        }
+        return new Step(next, action, from, to, why, owed, blame);
+    }
+}
