@@ -58,7 +58,7 @@ final class LeadMove {
     static Optional<Step> best(Survey survey, Standings standings, MemberMoves members, Group group, boolean due) {
         String first = group.members().getFirst();
         String leader = standings.leader(group);
-        boolean cannotWait = group.joining().contains(first) && standings.starved(leader);
+        boolean cannotWait = standings.starved(leader) && survey.settledAge(group.id()) > Standings.HANDOVER_NANOS;
         return Stream.of(first, cannotWait ? leader : standings.seat(group))
                 .distinct()
                 .filter(standings::up)

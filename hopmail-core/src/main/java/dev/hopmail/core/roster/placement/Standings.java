@@ -35,8 +35,10 @@ final class Standings {
     /** A new leader works off a backlog, with code that may not be compiled yet. */
     private static final long TRIAL_NANOS = SECONDS.toNanos(20);
 
-    /** A first member that does not lead after this long is not counted on. */
-    private static final long HANDOVER_NANOS = SECONDS.toNanos(3);
+    /** A handover or an election shows in the reports within this time. */
+    static final long HANDOVER_NANOS = SECONDS.toNanos(3);
+    /** A leader may watch its first member for 10 s. One that does not lead after that is not counted on. */
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(13);
 
     private static final long QUEUE_NANOS = 20_000_000;
     /** All homes together, in percent of all depots. */
@@ -241,7 +243,7 @@ final class Standings {
         String first = group.members().getFirst();
         boolean expected = group.joining().contains(first)
                 || !first.equals(survey.topology().members(group.id()).getFirst())
-                || survey.settledAge(group.id()) < HANDOVER_NANOS;
+                || survey.settledAge(group.id()) < PATIENCE_NANOS;
         return up(first) && expected ? first : leader(group);
     }
 

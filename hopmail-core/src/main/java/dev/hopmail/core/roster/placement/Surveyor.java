@@ -30,6 +30,8 @@ public final class Surveyor {
     private static final long LAG_LIFE_NANOS = SECONDS.toNanos(5);
     private static final long HOST_REST_NANOS = MINUTES.toNanos(1);
     private static final long MEMORY_NANOS = MINUTES.toNanos(10);
+    /** Shorter waits rise and fall by chance. */
+    private static final long BACKLOG_MILLIS = 250;
     /** By a relieved server's relapses. */
     private static final List<Integer> REST_SECONDS = List.of(0, 100, 300, 600);
     /** The time of what has not happened. */
@@ -285,7 +287,7 @@ public final class Surveyor {
                 depot.report.behind(),
                 // Before level 9 a leader says only that it is behind.
                 late == 0 && depot.report.behind() ? 1_000 : late,
-                late >= DistrictFrame.Work.LATE_MILLIS && late < depot.lateness.quantile(0.5),
+                late >= BACKLOG_MILLIS && late < depot.lateness.quantile(0.5),
                 depot.dark,
                 depot.turns,
                 depot.work,

@@ -70,8 +70,8 @@ public sealed interface DistrictFrame extends Frame {
             boolean behind,
             Map<String, Long> hosts,
             @Since(9) long lateMillis) implements DistrictFrame {
-        /** Mail is late from here on, since a message meets such a wait two or three times. */
-        public static final int LATE_MILLIS = 100;
+        /** Mail is late from here on, since a message meets such a wait about four times. */
+        public static final int LATE_MILLIS = 50;
 
         /** A leader that is less busy than this can take work from others. */
         public static final int CALM = 45;
