@@ -30,7 +30,7 @@ final class SharedMachinesTest {
 
     private final Fleet fleet = new Fleet(SERVERS, 0, 2 * SERVERS, 0, new Capacity(700 * World.MICRO, 10));
     private final Team all =
-            fleet.team("all", 10 * SERVERS, fleet.hosts).rate(0, Integer.getInteger("rate", 9) * SERVERS);
+            fleet.team("all", 10 * SERVERS, fleet.hosts).rate(0, Integer.getInteger("rate", 15) * SERVERS);
     private final SplittableRandom random = new SplittableRandom(Long.getLong("rig.seed", 1));
     private final Map<SimServer, Integer> withheld = new HashMap<>();
     private double starvedSeconds;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +58,20 @@ final class WithheldTimeTest {
 
         starved.machine().withhold(50);
 
-        assertThat(successors(6)).singleElement().isIn(members).isNotIn(leaders);
+        assertThat(successors(4)).singleElement().isIn(members).isNotIn(leaders);
+    }
+
+    @Test
+    void ifThatMakesItsMailLateItGoesWithinTwoSeconds() {
+        starved.machine().withhold(50);
+        SimServer.Running leader = fleet.cluster.leader(depot).orElseThrow();
+        // Its thread stands still for the first half of each 300 ms.
+        IntStream.range(0, 200)
+                .filter(step -> step % 30 < 14)
+                .forEach(step -> fleet.world.after(
+                        step * 10 * World.MILLI, () -> leader.thread().stall(20 * World.MILLI)));
+
+        assertThat(successors(2)).singleElement().isNotIn(leaders);
     }
 
     @Test
@@ -69,8 +83,11 @@ final class WithheldTimeTest {
 
         starved.machine().withhold(50);
 
-        assertThat(successors(6)).singleElement().isIn(members).isIn(leaders);
-        assertThat(successors(20).getLast()).isNotIn(members).isNotIn(leaders);
+        List<SimServer> successors = successors(6);
+        assertThat(successors).hasSize(2);
+        assertThat(successors.getFirst()).isIn(members).isIn(leaders);
+        assertThat(successors.getLast()).isNotIn(members).isNotIn(leaders);
+        assertThat(successors(20)).containsExactly(successors.getLast());
         leaders.remove(starved);
         assertThat(fleet.depotsLed()).containsKeys(leaders.toArray(SimServer[]::new));
         assertThat(fleet.depotsLed().values()).containsOnly(1L);

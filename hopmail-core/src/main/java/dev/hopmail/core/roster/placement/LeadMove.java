@@ -137,6 +137,10 @@ final class LeadMove {
         // Without proof against this server's processor, another's counts only as far as it is worse.
         double handicap = Math.max(1, standings.handicap(to) / (blamed ? 1 : standings.handicap(from)));
         double crowding = standings.crowding(standings.loadBeside(to, group) * (100 + Standings.SLACK) / 100, group);
+        if (!blamed && standings.loadBeside(to, group) >= Standings.NO_DEPOT && standings.holdsTwo(from, group)) {
+            // Changing one neighbour for another gains too little to be sure of.
+            crowding = Math.max(crowding, harm());
+        }
         double there = handicap * (crowding + price(to)) + cold(to) + (standings.sound(to) ? 0 : DOUBT);
         return harm() + cold(from) + (relieves(to) ? SLOW : 0) + homing(to) - there;
     }
@@ -154,10 +158,9 @@ final class LeadMove {
         return standings.hasRoom(to, group, 0) || (!standings.large && (standings.gross(from) || to.equals(leader)));
     }
 
-    /** For a while, beside another depot that keeps up. Changing one neighbour for another gains too little to be sure of. */
+    /** For a while, beside another depot that keeps up. */
     private boolean shelters(String to) {
         return standings.holdsTwo(to, group)
-                && (blamed || !standings.holdsTwo(from, group))
                 && standings.server(to).leads().stream().noneMatch(id -> id != group.id() && survey.behind(id));
     }
 

@@ -125,6 +125,7 @@ final class MemberMoves {
         String why = heir + (standings.unfit(heir) ? " is too slow" : " has no room") + " to take over";
         Predicate<String> fit =
                 server -> standings.sound(server) && !standings.feeble(server) && couldInherit(server, group, 0);
+        Predicate<String> idle = server -> !inLoan(server) && standings.loadBeside(server, group) < Standings.NO_DEPOT;
         boolean waits = survey.steadyNanos() < HostMoves.SETTLED_NANOS
                 || onLoan(group)
                 || (inLoan(heir) && !standings.unfit(heir));
@@ -133,9 +134,7 @@ final class MemberMoves {
                 .filter(fit)
                 .findFirst()
                 .map(member -> new Step(placing(group, member, 1), "choose heir", heir, member, why, null, Blame.NONE))
-                .or(() -> waits
-                        ? Optional.empty()
-                        : replace(group, heir, 1, fit.and(server -> !inLoan(server)), Step.MEMBER, why));
+                .or(() -> waits ? Optional.empty() : replace(group, heir, 1, fit.and(idle), Step.MEMBER, why));
         step.ifPresent(chosen -> inherit(chosen.to(), group));
         return step;
     }

@@ -55,8 +55,8 @@ public final class WorkReports {
         // A cold server's load will pass by itself, so it is at most too busy to be given hosts.
         int most = context.env().warmingUp() ? DistrictFrame.Work.CALM : 100;
         long needed = (long) (worked * context.gathering().neededShare());
-        DistrictFrame.Work work =
-                new DistrictFrame.Work(Math.clamp(100 * needed / elapsed, 0, most), behind, readHosts(elapsed), readLateMillis(elapsed));
+        DistrictFrame.Work work = new DistrictFrame.Work(
+                Math.clamp(100 * needed / elapsed, 0, most), behind, readHosts(elapsed), readLateMillis(elapsed));
         Topology topology = context.topology();
         if (depots != topology.depots().size()
                 || !moving.equals(topology.movingHosts())
