@@ -92,6 +92,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The pace of a rescue or a drain](drain-pace.md) |
 | | [Whom to rescue first, and hosts that dial at once](rescue-order.md) |
 | | [Cold code](cold-code.md) |
+| | [A server rehearses before it leads](rehearsal.md) |
 | | [Cold successors](cold-successors.md) |
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |

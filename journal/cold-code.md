@@ -43,6 +43,7 @@ The last row bounds what any schedule for that compiler can gain: about 60% of t
 
 It would only move the compiler's work before the first message. After a power cut every server is cold, and mail would wait for the rehearsal too.
 A single server that returns already runs a follower's code under load before it is given a lead.
+That proved too little on a fleet, so a server that leads nothing [now rehearses](rehearsal.md).
 
 ## Beside 0.6.0
 
