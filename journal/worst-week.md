@@ -10,3 +10,5 @@ The workload's own size, 151 machines, is the smallest at which 0.7.0's figures 
 1. What did the bug fixes since 0.7.0 cost a fleet? Several act on lost time and on silence, and only shared machines starve a server for seconds. The first run is of `d2eb09bd`, before any speed work.
 2. Do a rehearsal, a quick briefing and a choosier planner make a handover cheap there?
 3. Why does a hop of 16 MiB take 1 to 3.6 s on a fleet, and 0.2 on one machine? It needs real lines, but not many: 10 servers.
+4. Do shorter gaps pay where a packet costs 60 µs? Settings take turns within the second run.
+5. Does a higher priority for a server's own threads shorten their wait for a core? Every other server has it in the second run.
