@@ -33,8 +33,17 @@ But a late frame only lowers a note, so a peer's note of a clock is never too hi
 **Cost.** With one of three members down, the group waits for it if another's monotonic clock stops for a second, or if the two that run have not spoken for 17 minutes. With all up it costs a commit.
 
 **Left.** A rollback of up to a second, plus drift of up to another second, plus the delay of one greeting. A server that went back by 100 ms and one that was paused for 100 ms have the same memory and clock, so some bound must remain.
-A clock that is set forward by under a minute, and a pair with no note of each other's present clock, are open and not shown to be impossible.
+A pair with no note of each other's present clock is open, and not shown to be impossible.
 In a group of five, an old note protects only the elections of the member that holds it, if that member is spared. So a candidate with no note of the resumed server is such a case too.
+
+## A clock that is set forward
+
+Take members A, B and C, with C down. In one run A is snapshotted at time t, commits with B, and is put back at t + d with its clock set to the present. In the other, A's process is only stopped from t to t + d. Then B goes down and C returns.
+A and C have the same memory, disks and clocks in both. So whatever rule refuses the first also refuses the second, in which nothing was lost.
+
+That was tried: a process that had been away for over a second counted as rebooted. With one member of three down, a plain restart of another then stalled the group.
+12 of the 53 cases of `WitnessTest`, `LostTimeTest` and `RestartRuleTest` failed. `norDoTheyIfItsClockIsSetForward` could no longer even save the mail that it was to lose. So the case stays a limit, which groups of four end.
+Only the hypervisor can tell the two runs apart. No machine with a generation id that a process can read was at hand, so that was not tried.
 
 ## Suspensions in the simulator
 

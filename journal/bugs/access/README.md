@@ -22,6 +22,7 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [A reader's long cursor ended servers](readers-long-cursor-ends-server.md)
 - [A record that was handled was called not saved](saved-record-is-called-not-saved.md)
 - [A refused retry of many agents retried some](refused-retry-retries-agents.md)
+- [A region's desk released a hold that reached beyond its region](desk-releases-a-wider-hold.md)
 - [A region's hold stopped shared devices everywhere](regions-hold-stops-shared-devices.md)
 - [A region's sender was denied an agent's last reply](last-reply-is-denied-to-a-region.md)
 - [A renewed host was declared down when its old certificate ended](renewed-host-declared-down.md)
@@ -54,6 +55,7 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [One 502 ended a login](one-bad-gateway-ends-login.md)
 - [One host could fill its servers' memory with small frames, or by reading nothing](host-floods-its-servers.md)
 - [One odd revocation shut out every server](odd-revocation-shuts-out-every-server.md)
+- [One person was both names of an approval](one-person-is-both-names.md)
 - [Refusals of long names ended a server](refused-long-names-end-a-server.md)
 - [Renewed files that were unreadable for a moment were never used](renewal-missed-after-chown.md)
 - [Revoking a host hid the agents that stayed on it](revoked-host-hides-parked-agents.md)

@@ -6,6 +6,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [A 204 with a length was unknown](webhook-204-with-length.md)
 - [A 205 with no length was unknown](webhook-205-without-length.md)
 - [A command passed the attempt of an agent that was late to follow its host](late-agent-loses-its-turn-at-a-device.md)
+- [A locked device's command ended without a look at the lock](locked-command-ends-without-the-check.md)
 - [A Modbus command that waited for the line expired 20 s late](modbus-queue-expires-late.md)
 - [A busy host was called safe by an old map](old-map-calls-busy-host-safe.md)
 - [A change of leader during a drain cut commands short](drain-cuts-command-at-new-leader.md)
@@ -87,6 +88,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [A read was refused after its station restarted](read-is-refused-after-station-restarts.md)
 - [A reading that was cut short was answered](cut-https-reading-is-answered.md)
 - [A refused connection ended a command](modbus-unit-slow-to-listen-again.md)
+- [A region's hold missed a host that was revoked or added](regions-hold-misses-revoked-or-new-host.md)
 - [A request in a proxy could act after it was resolved as refused](proxy-acts-after-resolve.md)
 - [A restarted host forgot a confirmation](restarted-host-forgets-confirmation.md)
 - [A revoked approver still counted (K28)](revoked-approver-still-counts.md)

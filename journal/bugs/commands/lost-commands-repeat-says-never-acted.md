@@ -19,4 +19,4 @@ Taking every such command of a restored era for unknown was simpler, but an era 
 
 ## Cost
 
-One question for each device and leader. `hopmail locks` does not count such a command as withheld. One that a later hop overtakes, or that expires on its way to its host, still ends without the check.
+One question for each device and leader. `hopmail locks` does not count such a command as withheld. One that a later hop overtakes, or that expires on its way to its host, [was fixed later](locked-command-ends-without-the-check.md).

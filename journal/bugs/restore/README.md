@@ -17,6 +17,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A cut had an unlock without the repeat that it followed](unlock-between-the-seals.md)
 - [A dead restore came back over the one that was run in its place](dead-restore-outranks-its-rerun.md)
 - [A dead restore's era came back through an emptied server](dead-restore-returns-through-emptied-server.md)
+- [A dead restore's era came back through an old disk](dead-restore-returns-through-old-disk.md)
 - [A device that another host had worked acted again after a restore](device-lent-to-another-host-is-not-locked.md)
 - [A district that was added after a restore repeated commands](new-district-repeats-commands.md)
 - [A district that was added again after a restore never formed](district-added-again-never-forms.md)

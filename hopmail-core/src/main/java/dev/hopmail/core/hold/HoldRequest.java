@@ -37,9 +37,14 @@ public sealed interface HoldRequest extends Request {
         return this instanceof Place place ? needFor(place.scope()) : new Need.Anywhere(right());
     }
 
-    /** To place or release a hold with that scope. */
-    static Need needFor(HoldScope scope) {
+    private static Need needFor(HoldScope scope) {
         return new Need.Over(Right.HOLD, "", scope.region(), scope.host());
+    }
+
+    /** The right wherever another's hold stops commands, which is everywhere if it may name a shared connector's device. */
+    static Need needToRelease(Hold hold, Identity caller) {
+        boolean everywhere = !hold.scope().device().isEmpty() && !hold.confined();
+        return everywhere && !hold.caller().equals(caller.name()) ? Need.everywhere(Right.HOLD) : needFor(hold.scope());
     }
 
     /**

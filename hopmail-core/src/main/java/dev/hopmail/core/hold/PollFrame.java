@@ -14,10 +14,12 @@ public sealed interface PollFrame extends Frame {
      *
      * @param number drawn at random, so that only an answer from after the question counts
      * @param inherited unknown outcomes that the depot commits before it answers
+     * @param mapVersion that of a map, which it then knows of though its own may be older, or 0
      */
     @Tag(166)
     @Since(9)
-    record Question(long number, List<String> devices, List<UnknownOutcome> inherited) implements PollFrame {}
+    record Question(long number, List<String> devices, List<UnknownOutcome> inherited, long mapVersion)
+            implements PollFrame {}
 
     /**
      * From a leader that a majority has confirmed since.

@@ -122,11 +122,11 @@ public final class Eras {
     }
 
     /**
-     * Whether this server only repeats the era that it names. With no data of a restored era it could not know whom that era
-     * revokes, so it may have heard the one server of a restore that died.
+     * Whether this server only repeats the era that it names. Its own data may be from before the latest restore, and not know
+     * whom that revoked, so it may have heard the one server of a restore that died.
      */
     public synchronized boolean hearsay() {
-        return superseded() ? !own.restored() || blank.getAsBoolean() : enteredOnHearsay && blank.getAsBoolean();
+        return superseded() || (enteredOnHearsay && blank.getAsBoolean());
     }
 
     /** The flag in its greetings: that an admin {@linkplain #standAside stands aside}, or that a server's era is {@link #hearsay}. */

@@ -3,6 +3,7 @@ package dev.hopmail.core.node;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.codec.Since;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Who a peer has proved to be.
@@ -61,6 +62,17 @@ public record Identity(
     /** The name of whoever the provider calls so. A slash would make it a sender under someone else's name. */
     public static String ofPerson(String called) {
         return PERSON + called.replace("%", "%25").replace("/", "%2F");
+    }
+
+    /** Whether they differ only in case, in that one is a person's who has signed on, or in that one lacks a mail domain. */
+    public static boolean areNamesakes(String one, String other) {
+        String first = called(one);
+        String second = called(other);
+        return first.equals(second) || first.startsWith(second + "@") || second.startsWith(first + "@");
+    }
+
+    private static String called(String name) {
+        return name.substring(name.startsWith(PERSON) ? PERSON.length() : 0).toLowerCase(Locale.ROOT);
     }
 
     /** Throws {@link IllegalArgumentException} unless some client or person could have that name. */

@@ -53,7 +53,8 @@ final class AccessChanges {
         dropGrantsOf(entry);
         map.hosts().stream()
                 .filter(host -> entry.equals(RosterState.revocationOfHost(host.name())))
-                .forEach(host -> HoldDesk.adopt(decision, new DeviceGuards(state, poll).bequestsOf(host)));
+                .forEach(host ->
+                        HoldDesk.adopt(decision, new DeviceGuards(state, poll).bequestsOf(host, decision.micros)));
         decision.records.addAll(LockDesk.bequests(state, List.of(entry)));
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
         if (Admissions.admittedBy(entry).isEmpty()) {

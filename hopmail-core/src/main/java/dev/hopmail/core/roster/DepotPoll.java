@@ -43,11 +43,12 @@ final class DepotPoll {
             GroupContext<?> context,
             Collection<Set<Integer>> wanted,
             List<String> devices,
-            List<UnknownOutcome> inherited) {
+            List<UnknownOutcome> inherited,
+            long mapVersion) {
         this.context = context;
         this.wanted = wanted;
         this.question = new PollFrame.Question(
-                wanted.isEmpty() ? 0 : context.env().random().nextLong(), devices, inherited);
+                wanted.isEmpty() ? 0 : context.env().random().nextLong(), devices, inherited, mapVersion);
         this.beganNanos = context.env().nanos();
         this.askedNanos = beganNanos - REPEAT_NANOS;
     }

@@ -8,6 +8,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.hold.UnknownOutcome;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
@@ -23,8 +24,13 @@ final class DepotPolls {
     /** After this an order is tried without the silent depots, which leaves time to hand over what the others know. */
     private static final long PATIENCE_NANOS = 6_000_000_000L;
 
-    /** A removal goes on without a silent depot. Its giver has just asked that itself, and a spool's agents hear of a gap. */
+    /**
+     * A removal goes on without a silent depot. Its giver has just asked that itself, and a spool's agents hear of a gap. A
+     * revocation goes on too, and leaves a hold.
+     */
     private static final long REMOVAL_NANOS = 500_000_000;
+
+    private static final String HOST = RosterState.revocationOfHost("");
 
     private final GroupContext<?> context;
     private final List<DepotPoll> open = new ArrayList<>();
@@ -41,6 +47,9 @@ final class DepotPolls {
             case RosterRequest.UnassignDevices unassign -> aboutDevices(state, unassign.devices(), "");
             case RosterRequest.RemoveHosts remove ->
                 begin(depotsOf(topology, remove.hosts().stream()), List.of(), List.of());
+            case RosterRequest.Revoke revoke
+            when revoke.entry().startsWith(HOST) ->
+                begin(depotsOf(topology, Stream.of(revoke.entry().substring(HOST.length()))), List.of(), List.of());
             case RosterRequest.AddHosts add ->
                 begin(
                         add.hosts().stream()
@@ -48,8 +57,7 @@ final class DepotPolls {
                                 .map(ClusterMap.Host::region)
                                 .distinct()
                                 .map(region -> DeviceGuards.depotsOfRegion(topology, region))
-                                // One that no home has heard from has had no hold.
-                                .filter(depots -> !depots.isEmpty() && state.met.containsAll(depots)),
+                                .filter(depots -> mayHaveHolds(state, depots)),
                         List.of(),
                         List.of());
             default -> none();
@@ -57,7 +65,7 @@ final class DepotPolls {
     }
 
     DepotPoll none() {
-        return new DepotPoll(context, List.of(), List.of(), List.of());
+        return new DepotPoll(context, List.of(), List.of(), List.of(), 0);
     }
 
     private DepotPoll aboutDevices(RosterState state, List<String> named, String heir) {
@@ -83,9 +91,23 @@ final class DepotPolls {
     }
 
     private DepotPoll begin(Stream<Set<Integer>> wanted, List<String> devices, List<UnknownOutcome> inherited) {
-        DepotPoll poll = new DepotPoll(context, wanted.distinct().toList(), devices, inherited);
+        DepotPoll poll = new DepotPoll(context, wanted.distinct().toList(), devices, inherited, 0);
         open.add(poll);
         return poll;
+    }
+
+    /** Has one of each of those commit that there is a map of that version, which none can below level 9. */
+    DepotPoll announceMap(List<Set<Integer>> wanted, long version) {
+        DepotPoll poll = context.env().levels().has(Feature.DEVICE_HISTORY)
+                ? new DepotPoll(context, wanted, List.of(), List.of(), version)
+                : none();
+        open.add(poll);
+        return poll;
+    }
+
+    /** Whether those could have put a hold in force. One that no home has heard from has had none. */
+    static boolean mayHaveHolds(RosterState state, Set<Integer> depots) {
+        return !depots.isEmpty() && state.met.containsAll(depots);
     }
 
     /**
@@ -94,7 +116,7 @@ final class DepotPolls {
      */
     boolean pursue(RosterState state, Request change, DepotPoll poll) {
         boolean heard = poll.pursue();
-        if (change instanceof RosterRequest.RemoveHosts) {
+        if (change instanceof RosterRequest.RemoveHosts || change instanceof RosterRequest.Revoke) {
             return heard || context.env().nanos() - poll.beganNanos > REMOVAL_NANOS;
         } else if (!(change instanceof RosterRequest.AssignDevices assign)) {
             return heard;

@@ -11,6 +11,7 @@ import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.hold.HoldSet;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.roster.state.RosterState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -126,17 +127,26 @@ final class DeviceGuards {
         });
     }
 
-    /** A revocation cannot be refused, so the holds that cover that host by its region are copied onto the host itself. */
-    List<Hold> bequestsOf(ClusterMap.Host host) {
-        return regionalHoldsAt(host)
-                .map(hold -> {
-                    HoldScope scope =
-                            new HoldScope("", host.name(), hold.scope().device());
-                    String id = new HoldRequest.Place(hold.id(), scope, hold.person(), hold.reason()).id();
-                    return new Hold(
-                            id, scope, hold.person(), hold.reason(), hold.caller(), hold.placed(), hold.confined());
-                })
-                .toList();
+    /**
+     * A revocation cannot be refused, so the holds that cover that host by its region are copied onto the host itself. One more
+     * stands for any that a silent depot may have.
+     */
+    List<Hold> bequestsOf(ClusterMap.Host host, long micros) {
+        List<Hold> bequests = new ArrayList<>();
+        regionalHoldsAt(host).forEach(hold -> {
+            HoldScope scope = new HoldScope("", host.name(), hold.scope().device());
+            String id = new HoldRequest.Place(hold.id(), scope, hold.person(), hold.reason()).id();
+            bequests.add(
+                    new Hold(id, scope, hold.person(), hold.reason(), hold.caller(), hold.placed(), hold.confined()));
+        });
+        if (poll.wentUnanswered(DepotPoll.depotsOf(host))
+                && state.met.contains(host.depot())
+                && !devicesFreeOfNamedHolds(host).isEmpty()) {
+            String reason = "its depot did not answer when it was revoked, and may have a hold on its region";
+            bequests.add(
+                    new HoldRequest.Place("", HoldScope.ofHost(host.name()), "", reason).hold(Roster.SELF, micros));
+        }
+        return bequests;
     }
 
     private Stream<Hold> regionalHoldsAt(ClusterMap.Host host) {
@@ -146,11 +156,15 @@ final class DeviceGuards {
         if (regional.isEmpty()) {
             return Stream.empty();
         }
-        List<String> devices = Stream.concat(
+        List<String> devices = devicesFreeOfNamedHolds(host);
+        return regional.stream().filter(hold -> devices.stream().anyMatch(hold.scope()::coversDevice));
+    }
+
+    private List<String> devicesFreeOfNamedHolds(ClusterMap.Host host) {
+        return Stream.concat(
                         state.register.devicesOf(host.name()), state.directory.profile(host.name()).devices().stream())
                 .filter(device -> !isHeldByName(device))
                 .toList();
-        return regional.stream().filter(hold -> devices.stream().anyMatch(hold.scope()::coversDevice));
     }
 
     /** Before a new host joins that depot, which would know nothing of a hold that only its region's depots have. */

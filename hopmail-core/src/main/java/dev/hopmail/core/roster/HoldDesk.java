@@ -111,6 +111,10 @@ final class HoldDesk {
                 || !ask.unlisted().isEmpty();
     }
 
+    boolean hasBook(int depot, RosterState state) {
+        return copied.getOrDefault(depot, 0L) == state.holds.version();
+    }
+
     /** A depot with a later book than the roster's shows that the roster has gone back. It would ignore this one. */
     static void reconcile(Decision decision, HoldFrame.Ask ask) {
         if (ask.version() > decision.state.holds.version()) {
@@ -165,7 +169,7 @@ final class HoldDesk {
             toldVersion = version;
             toldNanos = now;
             state.topology().usedDepots().stream()
-                    .filter(depot -> copied.getOrDefault(depot, 0L) != version)
+                    .filter(depot -> !hasBook(depot, state))
                     .forEach(depot -> context.tellMembers(depot, new HoldFrame.Changed()));
         }
     }

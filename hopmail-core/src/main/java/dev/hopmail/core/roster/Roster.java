@@ -199,9 +199,7 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void call(Link link, long id, Identity caller, Request request) {
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
-        DepotPoll poll = request instanceof RosterRequest.Order order && isDue(order)
-                ? polls.begin(state, change)
-                : polls.none();
+        DepotPoll poll = isDue(request) ? polls.begin(state, change) : polls.none();
         Consumer<Answer> reply = answer -> {
             polls.end(poll);
             link.send(CallFrame.Return.of(
@@ -210,6 +208,7 @@ public final class Roster implements Service<RosterRecord> {
                             ? LockDesk.shown(locks, caller, state.topology())
                             : answer));
         };
+        long askedNanos = context.env().nanos();
         BooleanSupplier polled = () -> polls.pursue(state, change, poll);
         Task task = new Task(
                 caller.name(),
@@ -219,29 +218,44 @@ public final class Roster implements Service<RosterRecord> {
                             ? constant(denial)
                             : request instanceof RosterRequest.Order order
                                     ? decideOrder(decision, order, poll)
-                                    : decide(decision, request);
+                                    : decide(decision, request, poll);
                 },
-                reply,
+                answer -> {
+                    if (change instanceof RosterRequest.AddHosts add && answer.equals(DONE)) {
+                        answerOnceKnown(add, askedNanos, reply);
+                    } else {
+                        reply.accept(answer);
+                    }
+                },
                 request instanceof SupervisorRequest.FetchPiece);
         if (change instanceof RosterRequest.RemoveServer
                 || change instanceof RosterRequest.AddHosts
                 || change instanceof RosterRequest.Finalize
                 || change instanceof RosterRequest.SetGroupSize
                 || change instanceof RosterRequest.SetNear) {
-            long askedNanos = context.env().nanos();
             BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
                     ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)
                     : () -> polled.getAsBoolean() && hasHeard("");
-            enqueueOnceHeard(task, heard, context.term(), askedNanos);
+            onceHeard(heard, context.term(), askedNanos, () -> enqueue(task));
         } else if (polled.getAsBoolean()) {
             enqueue(task);
         } else {
-            enqueueOnceHeard(task, polled, context.term(), context.env().nanos());
+            onceHeard(polled, context.term(), askedNanos, () -> enqueue(task));
         }
     }
 
-    private boolean isDue(RosterRequest.Order order) {
-        return state.founded() && state.orders.earlier(order) == null && state.orders.objection(order) == null;
+    private boolean isDue(Request request) {
+        return state.founded()
+                && (!(request instanceof RosterRequest.Order order)
+                        || (state.orders.earlier(order) == null && state.orders.objection(order) == null));
+    }
+
+    private void answerOnceKnown(RosterRequest.AddHosts add, long askedNanos, Consumer<Answer> reply) {
+        NewHostCheck check = new NewHostCheck(state, add.hosts(), polls, holds);
+        onceHeard(check::pursue, context.term(), askedNanos, () -> {
+            polls.end(check.poll);
+            reply.accept(check.answer(DONE));
+        });
     }
 
     /** A request's turn may come just after its caller has lost its rights, which no server's map shows yet. */
@@ -255,18 +269,18 @@ public final class Roster implements Service<RosterRecord> {
                 ? state.holds.book.active().get(release.id())
                 : null;
         return Access.refusal(
-                caller, freed == null ? request.need() : HoldRequest.needFor(freed.scope()), state.topology());
+                caller, freed == null ? request.need() : HoldRequest.needToRelease(freed, caller), state.topology());
     }
 
     /** Placing a group needs to know who is up, and after a start or an election a server takes a moment to be heard. */
-    private void enqueueOnceHeard(Task task, BooleanSupplier heard, long term, long sinceNanos) {
+    private void onceHeard(BooleanSupplier heard, long term, long sinceNanos, Runnable then) {
         if (!context.leading() || context.term() != term) {
             return;
         }
         if ((state.founded() && heard.getAsBoolean()) || context.env().nanos() - sinceNanos > HEARING_NANOS) {
-            enqueue(task);
+            then.run();
         } else {
-            context.env().schedule(GroupContext.TICK_NANOS, () -> enqueueOnceHeard(task, heard, term, sinceNanos));
+            context.env().schedule(GroupContext.TICK_NANOS, () -> onceHeard(heard, term, sinceNanos, then));
         }
     }
 
@@ -366,9 +380,9 @@ public final class Roster implements Service<RosterRecord> {
         return Set.copyOf(state.topology().sites().at(alone, List.copyOf(watchers.working())));
     }
 
-    private Supplier<Answer> decide(Decision decision, Request request) {
+    private Supplier<Answer> decide(Decision decision, Request request, DepotPoll poll) {
         switch (request) {
-            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry(), polls.none());
+            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry(), poll);
             case BackupRequest.NoteCut cut ->
                 Optional.ofNullable(NewestBackup.note(state, cut, context.env().micros()))
                         .ifPresent(decision.records::add);
@@ -610,7 +624,7 @@ public final class Roster implements Service<RosterRecord> {
                 hostRequests.add(caller, request, reply);
                 runErrands();
             }
-            default -> enqueue(new Task(caller, decision -> decide(decision, request), reply));
+            default -> enqueue(new Task(caller, decision -> decide(decision, request, polls.none()), reply));
         }
     }
 

@@ -44,6 +44,23 @@ class ErasTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"SERVER", "HOST"})
+    void norOnThatOfAServerWithTheDiskOfAnEarlierRestore(Role role) {
+        Era dead = new Era(900, true);
+        Eras old = in(Role.SERVER, new Era(150, true));
+        old.holds(() -> false, false);
+        var _ = admits(old, Role.SERVER, dead);
+        Eras sound = in(role, RESTORED);
+
+        var _ = sound.welcomed("old", old.highest(), old.apart(), RESTORED);
+        old.holds(() -> true, old.hearsay());
+        old.enter(dead);
+        var _ = sound.welcomed("old", dead, old.apart(), RESTORED);
+
+        assertThat(sound.highest()).isEqualTo(RESTORED);
+    }
+
+    @ParameterizedTest
     @EnumSource
     void aLinkJoinsOneEraAndOnlyServersStopAServer(Role role) {
         assertThat(admits(in(Role.SERVER, RESTORED), role, RESTORED)).isTrue();

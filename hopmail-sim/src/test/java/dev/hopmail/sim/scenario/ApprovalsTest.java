@@ -17,6 +17,7 @@ import dev.hopmail.client.ApprovalRequest;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
@@ -80,6 +81,21 @@ class ApprovalsTest extends GrantedGrid {
                 .filteredOn(entry -> entry.action().equals("approve"))
                 .map(AuditEntry::operator)
                 .containsExactly("user:bob");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ana, Ana", "ana@grid.example, ana", "ana@grid.example, ana@grid.example"})
+    void aCertificateInTheSendersOwnNameIsNoSecondPerson(String signedOn, String certified) {
+        int close = grid.script(turn -> turn.effect(close("host-1")));
+        grid.await(person(signedOn, "desk").sender("user:" + signedOn).send(CREW, close));
+        grid.runSeconds(1);
+        ClientNode certificate = grid.cluster.connect(
+                grid.cluster.addClientMachine(), Duration.ofSeconds(10), new Identity(Identity.Role.ADMIN, certified));
+
+        assertThatThrownBy(() -> approve(certificate, waiting().getFirst())).hasMessageContaining("another person");
+        assertThat(grid.attempts).isEmpty();
+        approve(person("anabel", "desk"), waiting().getFirst());
+        assertThat(grid.operated).containsExactly("close@host-1");
     }
 
     @Test

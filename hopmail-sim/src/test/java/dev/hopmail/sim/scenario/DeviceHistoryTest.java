@@ -12,6 +12,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.hold.PollFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device's holds and unknown outcomes follow it, or the order that would leave them behind is refused. */
 class DeviceHistoryTest extends HeldGrid {
@@ -141,6 +144,71 @@ class DeviceHistoryTest extends HeldGrid {
                 .hasMessageContaining("by its name first");
         give(new RosterRequest.Revoke(RosterState.revocationOfHost("host-2")));
         assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("has been removed");
+    }
+
+    private String regionOf(String host) {
+        return grid.cluster.topology().regionOfHost(host);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneThatOnlyItsDepotHas(boolean cutOff) {
+        assign("host-2", "tie");
+        Runnable mend = drop(frame -> frame instanceof HoldFrame || (cutOff && frame instanceof PollFrame));
+        var place = new HoldRequest.Place("permit", HoldScope.ofRegion(regionOf("host-2")), "Ana", "work");
+        grid.await(grid.client.call(depotOf("host-2"), place));
+
+        give(new RosterRequest.Revoke(RosterState.revocationOfHost("host-2")));
+        mend.run();
+        grid.runSeconds(3);
+
+        assertThatThrownBy(() -> assign("host-1", "tie")).hasMessageContaining("has been removed");
+    }
+
+    @Test
+    void aRevocationWithNoHoldLeavesNone() {
+        assign("host-2", "tie");
+
+        give(new RosterRequest.Revoke(RosterState.revocationOfHost("host-2")));
+
+        assertThat(holds()).isEmpty();
+        assign("host-1", "tie");
+    }
+
+    /** To host-1's region, in a district that has no other host there. */
+    private void addHostApart() {
+        var host = new ClusterMap.Host("new", regionOf("host-1"), "machine-new", depotOf(hostOfAnotherRegion()), false);
+        give(new RosterRequest.AddHosts(List.of(host), false));
+    }
+
+    private String hostOfAnotherRegion() {
+        return grid.cluster.shape().hosts().stream()
+                .filter(host -> !regionOf(host).equals(regionOf("host-1")))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void aDepotThatMissesTheMapDoesNotVouchForARegionWithANewHost() {
+        HoldScope region = HoldScope.ofRegion(regionOf("host-1"));
+        int apart = depotOf(hostOfAnotherRegion());
+        var _ = drop(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        addHostApart();
+
+        var _ = takeMajorityFrom(ClusterMap.ROSTER);
+        var _ = takeMajorityFrom(apart);
+
+        assertThat(holdBriefly(region).inForce()).isFalse();
+    }
+
+    @Test
+    void anAdditionIsInDoubtUntilADepotOfTheRegionHasHeardOfIt() {
+        Runnable mend = drop(frame -> frame instanceof PollFrame.Question question && question.mapVersion() > 0);
+
+        assertThatThrownBy(this::addHostApart).hasMessageContaining("may or may not");
+        assertThatThrownBy(this::addHostApart).hasMessageContaining("may or may not");
+        mend.run();
+        addHostApart();
     }
 
     @Test

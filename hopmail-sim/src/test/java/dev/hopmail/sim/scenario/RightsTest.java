@@ -108,6 +108,19 @@ class RightsTest extends GrantedGrid {
     }
 
     @Test
+    void norOneThatStopsASharedDeviceElsewhereButAColleaguesOwn() {
+        grant("group:desk", "hold", near, "");
+        ClientNode ana = person("ana", "desk");
+        HoldScope tie = new HoldScope(near, "", "tie");
+        HoldStatus wide = hold(tie);
+        HoldStatus bobs = grid.await(person("bob", "desk").hold(tie, "", "work"));
+
+        assertDenied(ana.releaseHold(wide.hold().id()), "hold everywhere");
+        grid.await(ana.releaseHold(bobs.hold().id()));
+        assertThat(holds()).map(HoldStatus::hold).containsExactly(wide.hold());
+    }
+
+    @Test
     void aRemovalIsPendingUntilEveryGroupHasIt() {
         grant("user:ana", "read,operate", "", "");
         ClientNode ana = person("ana");

@@ -5,6 +5,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +40,19 @@ public record Backers(
         return NEEDED - approvers.size() - (requester.isEmpty() ? 0 : 1);
     }
 
-    /** Why that one's approval would add nothing, or null. */
+    /** Why that one's approval would add nothing, or null. {@code same} says whether two names are one person's. */
     @Nullable
-    String objectionTo(String approver) {
+    String objectionTo(String approver, BiPredicate<String, String> same) {
         if (missing() == 0) {
             return "it has all the approval that it needs";
-        } else if (approver.equals(requester)) {
-            return approver + " asked for it, so another person must approve it";
+        } else if (same.test(approver, requester)) {
+            return requester + " asked for it, so another person must approve it";
         }
-        return approvers.contains(approver) ? approver + " has approved it already, and it needs another person" : null;
+        return approvers.stream()
+                .filter(earlier -> same.test(approver, earlier))
+                .findFirst()
+                .map(earlier -> earlier + " has approved it already, and it needs another person")
+                .orElse(null);
     }
 
     Backers with(String approver, @Nullable Identity byGrant) {

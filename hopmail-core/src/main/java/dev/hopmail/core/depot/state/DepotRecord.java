@@ -102,7 +102,10 @@ public sealed interface DepotRecord {
 
     /** By that version of the map the host is in another district, so no leader with an older one may serve it again. */
     @Tag(71)
-    record CedeHost(String host, long mapVersion) implements DepotRecord {}
+    record CedeHost(String host, long mapVersion) implements DepotRecord {
+        /** Stands for the hosts that were added to other districts. An older map cannot say where a hold is in force. */
+        public static final String ADDED = "";
+    }
 
     @Tag(7)
     record FailHop(String agent, long incarnation, HopFailure failure) implements DepotRecord {}

@@ -10,6 +10,7 @@ import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Objects;
@@ -162,7 +163,10 @@ final class EffectRules {
         if (effect == null || effect.unknown() || effect.act().read()) {
             return agent.name + " has no command " + id + " that waits; it may have ended already";
         }
-        String objection = effect.backing().objectionTo(ticket.caller());
+        String objection = effect.backing()
+                .objectionTo(
+                        ticket.caller(),
+                        rules.follows(OldRule.NAMESAKES_APPROVE) ? String::equals : Identity::areNamesakes);
         if (objection == null) {
             boolean kept = Feature.ONE_VERDICT.existsAt(rules.format);
             agent.effects.replace(effect.approvedBy(ticket.caller(), kept ? ticket.granted() : null));

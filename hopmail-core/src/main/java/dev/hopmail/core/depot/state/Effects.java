@@ -32,6 +32,7 @@ public final class Effects {
      * @param reach the furthest that any has got, of those that have ended
      * @param waitMicros from {@code failedMicros} until the next may start
      * @param withdrawnBy the operator who wants none after the one under way, or empty
+     * @param stranded why there is never to be another, as {@link Stranded} has noted it, or empty
      */
     public record Attempts(
             int made,
@@ -41,8 +42,9 @@ public final class Effects {
             long failedMicros,
             long waitMicros,
             String withdrawnBy,
-            @Since(4) Holders holders) {
-        static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "", Holders.NONE);
+            @Since(4) Holders holders,
+            @Since(9) String stranded) {
+        static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "", Holders.NONE, "");
         private static final int MANY = 5;
 
         public Attempts {
@@ -66,31 +68,36 @@ public final class Effects {
         }
 
         Attempts next() {
-            return new Attempts(made + 1, failed, reach, error, failedMicros, waitMicros, withdrawnBy, holders);
+            return new Attempts(
+                    made + 1, failed, reach, error, failedMicros, waitMicros, withdrawnBy, holders, stranded);
         }
 
         Attempts failure(Reach got, String why, long micros, long wait) {
             Reach furthest = got.compareTo(reach) > 0 ? got : reach;
             Holders after = holders.answered().withTraced(holders.traced() && got != Reach.UNCERTAIN);
-            return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, after);
+            return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, after, stranded);
         }
 
         /** Not counted as a failure, so that a drain still waits for it, until there are {@link #many}. */
         Attempts putOff(String why, long micros, long wait) {
-            return new Attempts(made, failed, reach, why, micros, wait, withdrawnBy, holders.answered());
+            return new Attempts(made, failed, reach, why, micros, wait, withdrawnBy, holders.answered(), stranded);
         }
 
         /** No fault of the device, so the next may start at once. */
         Attempts lost(String why) {
-            return new Attempts(made, failed, Reach.UNCERTAIN, why, 0, 0, withdrawnBy, holders.lost());
+            return new Attempts(made, failed, Reach.UNCERTAIN, why, 0, 0, withdrawnBy, holders.lost(), stranded);
         }
 
         Attempts withdrawal(String operator) {
-            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, operator, holders);
+            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, operator, holders, stranded);
         }
 
         Attempts with(Holders changed) {
-            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, withdrawnBy, changed);
+            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, withdrawnBy, changed, stranded);
+        }
+
+        Attempts stranding(String why) {
+            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, withdrawnBy, holders, why);
         }
     }
 

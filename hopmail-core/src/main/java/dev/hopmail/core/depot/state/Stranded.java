@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Effects for a host that their agent will not reach by choice. The leader refuses them by records of their own. A hop or
- * a move can commit ahead of those, and so refuses them itself: once stranded, an effect never acts.
+ * a move can commit ahead of those, and so notes the reason in each: once stranded, an effect never acts. It leaves a
+ * command's end to the leader, since only that can ask whether a restore has locked the device.
  */
 public final class Stranded {
     private static final String FORGOTTEN = "it names no host, and an earlier release did not keep which one its agent"
@@ -19,7 +20,9 @@ public final class Stranded {
     /** The reason for its refusal, or null if it is not stranded. */
     public static @Nullable String why(Resident agent, Effects.Pending effect) {
         String host = Binding.hostOf(agent, effect);
-        if (!Binding.awaitsOtherHost(agent, effect)) {
+        if (!effect.attempts().stranded().isEmpty()) {
+            return effect.attempts().stranded();
+        } else if (!Binding.awaitsOtherHost(agent, effect)) {
             return followsFailedHop(agent, effect)
                     ? "it is bound to " + host
                             + ", but the hop failed, and only a crash or a drain took its agent there"
@@ -56,7 +59,11 @@ public final class Stranded {
         EffectRules effects = new EffectRules(rules);
         for (Effects.Pending effect : agent.effects.all().toList()) {
             String why = effect.number() <= through ? why(agent, effect) : null;
-            if (why != null) {
+            if (why == null) {
+                continue;
+            } else if (!effect.act().read() && !effect.mayHaveActed() && !rules.follows(OldRule.HOPS_PASS_LOCKS)) {
+                agent.effects.replace(effect.with(false, effect.attempts().stranding(why)));
+            } else {
                 effects.abandon(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), false, why));
             }
         }

@@ -53,10 +53,6 @@ public final class EffectDispatcher implements Reviewer {
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
     private static final long OVERDUE_AFTER_START_MICROS = 60_000_000;
 
-    private static final String MAY_REPEAT =
-            "it may repeat a command that the backup lacks, since a restore has locked its"
-                    + " device, or may have. See: hopmail locks. It was not sent: ";
-
     /** Takes an agent back to the host that it chose. */
     public interface WayBack {
         /** Says what is wrong with that host, or null if the agent is going or soon will. */
@@ -427,7 +423,7 @@ public final class EffectDispatcher implements Reviewer {
     }
 
     private void abandon(Resident agent, Effects.Pending effect, boolean expired, String reason) {
-        switch (lockCheck.standing(agent, effect)) {
+        switch (effect.released() ? LockCheck.Standing.FREE : lockCheck.standing(agent, effect)) {
             case FREE ->
                 end(
                         agent,
@@ -442,7 +438,7 @@ public final class EffectDispatcher implements Reviewer {
                                 agent.incarnation,
                                 effect.number(),
                                 Outcome.Status.UNKNOWN,
-                                MAY_REPEAT + reason));
+                                LockCheck.MAY_REPEAT + reason));
             case UNHEARD -> wakeIn(agent, Progress.of(agent), POLL_NANOS);
         }
     }
@@ -602,7 +598,9 @@ public final class EffectDispatcher implements Reviewer {
     public void released(Resident agent, Effects.Pending effect) {
         Holders.Holder holder = effect.attempts().holders().latest();
         lines.occupy(agent, effect);
-        if (offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal) {
+        if (!effect.attempts().stranded().isEmpty()) {
+            unsent(agent, effect, HostFrame.Performed.Result.PUT_OFF, "it was stranded as it was released");
+        } else if (offLimits.verdict(agent, effect) instanceof Verdict.Refuse refusal) {
             unsent(agent, effect, HostFrame.Performed.Result.FAILED, refusal.why());
         } else if (pastDeadline(agent, effect)) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
@@ -674,6 +672,13 @@ public final class EffectDispatcher implements Reviewer {
         Effects.Pending effect = agent.effects.get(attempt.number());
         // A host has no word on an effect that is bound to another.
         if (effect == null || attempt.incarnation() != agent.arrivedAs || Binding.awaitsOtherHost(agent, effect)) {
+            return;
+        }
+        LockCheck.Standing lock = attempt.result() == HostFrame.Performed.Result.LATE
+                ? lockCheck.standing(agent, effect)
+                : LockCheck.Standing.FREE;
+        if (lock != LockCheck.Standing.FREE) {
+            context.propose(new DepotRecord.EndAttempt(LockCheck.inPlaceOf(attempt, lock), POLL_NANOS / 1_000));
             return;
         }
         long backOff = backOffMicros(effect.attempts().failed());

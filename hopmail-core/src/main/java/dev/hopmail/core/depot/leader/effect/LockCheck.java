@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.effect;
 
+import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
@@ -8,6 +9,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +27,9 @@ final class LockCheck {
     private static final long PATIENCE_NANOS = 5_000_000_000L;
     private static final int MOST_KNOWN = 16_384;
     private static final int MOST_A_TICK = 256;
+
+    static final String MAY_REPEAT = "it may repeat a command that the backup lacks, since a restore has locked its"
+            + " device, or may have. See: hopmail locks. It was not sent: ";
 
     enum Standing {
         FREE,
@@ -52,7 +57,6 @@ final class LockCheck {
     private @Nullable Target targetOf(Resident agent, Effects.Pending effect) {
         if (!context.topology().map().statedEra().restored()
                 || effect.act().read()
-                || effect.released()
                 || effect.uncertain()
                 || !context.env().levels().has(Feature.ONE_VERDICT)) {
             return null;
@@ -86,6 +90,22 @@ final class LockCheck {
             toAsk.add(target);
         }
         return now - word.sinceNanos > PATIENCE_NANOS ? Standing.LOCKED : word.standing;
+    }
+
+    /** For an attempt that was too late to meet its host's locks. It ends as one that they withheld, or waits for the roster. */
+    static HostFrame.Performed inPlaceOf(HostFrame.Performed late, Standing standing) {
+        boolean locked = standing == Standing.LOCKED;
+        return new HostFrame.Performed(
+                late.agent(),
+                late.incarnation(),
+                late.number(),
+                late.attempt(),
+                locked ? HostFrame.Performed.Result.FAILED : HostFrame.Performed.Result.PUT_OFF,
+                locked ? Reach.UNCERTAIN : Reach.NOT_SENT,
+                !locked,
+                0,
+                locked ? MAY_REPEAT + late.detail() : late.detail(),
+                late.value());
     }
 
     private void open(Target target) {

@@ -31,6 +31,9 @@ public final class PollAnswers {
 
     public void asked(PollFrame.Question question) {
         outcomes.adopt(question.inherited());
+        if (question.mapVersion() > state.cededHosts.getOrDefault(DepotRecord.CedeHost.ADDED, 0L)) {
+            context.propose(new DepotRecord.CedeHost(DepotRecord.CedeHost.ADDED, question.mapVersion()));
+        }
         context.afterCommit(() -> context.confirm(() -> context.tellRoster(new PollFrame.Word(
                 question.number(),
                 state.holds.unlisted(),

@@ -92,6 +92,10 @@ public enum OldRule {
     /** A departure read its whole mailbox, for records of a forgotten source that pass for a lane's letters. */
     STRAYS_SEARCHED(1, 8),
 
+    /** Any two names that differed at all were two people's. */
+    NAMESAKES_APPROVE(1, 8),
+    /** A hop or a move ended a stranded command itself, though a restore might have locked its device. */
+    HOPS_PASS_LOCKS(1, 8),
     /** A retirement cancelled the step of an empty group. */
     RETIREMENT_CANCELS_STEPS(1, 8),
 
