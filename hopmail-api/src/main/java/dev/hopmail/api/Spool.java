@@ -2,6 +2,7 @@ package dev.hopmail.api;
 
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a device's events on its host's disk, and forwards each once and in order. Safe for any thread. */
@@ -43,10 +44,24 @@ public interface Spool {
          */
         CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event);
 
+        /**
+         * The same, for a change that the device may report both with and without its time. The connector leaves out the second
+         * report itself, but forgets the first when its host restarts. The spool then gives an {@link EventGap} for the second.
+         *
+         * @param reportAt gives the event as it is with that time, or with none. It must be quick, and safe for any thread
+         */
+        default CompletableFuture<Void> appendChange(
+                String agent, @Nullable Instant time, Function<@Nullable Instant, Object> reportAt) {
+            return append(agent, time, reportAt.apply(time));
+        }
+
         /** As {@link Spool#append}, for an {@link EventGap} that stands for an event which the connector cannot read. */
         CompletableFuture<Void> missed(String agent, String cause);
 
-        /** Says that the device will repeat nothing from before the last call of this. Then fewer events without a time are in doubt. */
+        /**
+         * Says that the device is there, and will repeat nothing from before the last call of this. Then fewer events without a time
+         * are in doubt, and a standby whose device was idle at a call can take them over.
+         */
         void stillUp();
     }
 }

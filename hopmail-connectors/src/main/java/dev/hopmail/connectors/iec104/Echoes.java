@@ -52,7 +52,7 @@ final class Echoes {
         }
 
         boolean says(PointValue report) {
-            return value.value() == report.value() && value.flaws().equals(report.flaws());
+            return Events.sayTheSame(value, report);
         }
     }
 

@@ -49,23 +49,31 @@ final class Events {
 
     /** {@code before} is the point's last value on this connection. */
     CompletableFuture<?> take(String agent, PointValue now, boolean tagged, @Nullable PointValue before, int cause) {
-        boolean cyclic = cause == Asdu.PERIODIC || cause == Asdu.BACKGROUND;
+        boolean cyclic = isCyclic(cause);
         if (cyclic || now.interrogated()) {
             echoes.changedSilently(now);
-            boolean same = before != null
-                    && before.value() == now.value()
-                    && before.flaws().equals(now.flaws());
+            boolean same = before != null && sayTheSame(before, now);
             // A station keeps neither kind, and so repeats none.
             return cyclic && same ? Session.KEPT : keptOrTold(spool.append(agent, now.time(), now));
         }
         window.addEvent();
         return switch (echoes.judge(now, tagged, cause, System.nanoTime())) {
-            case NEW -> keptOrTold(connection.append(agent, now.time(), now));
+            case NEW ->
+                keptOrTold(connection.appendChange(
+                        agent, now.time(), time -> new PointValue(now.point(), now.value(), now.flaws(), time, false)));
             case ECHO -> Session.KEPT;
             case DOUBTFUL ->
                 keptOrTold(connection.missed(
                         agent, "a report of " + now.point() + " may be a new change, or the copy of an earlier one"));
         };
+    }
+
+    static boolean isCyclic(int cause) {
+        return cause == Asdu.PERIODIC || cause == Asdu.BACKGROUND;
+    }
+
+    static boolean sayTheSame(PointValue one, PointValue other) {
+        return one.value() == other.value() && one.flaws().equals(other.flaws());
     }
 
     /** Tells those points' agents that a message is lost. */

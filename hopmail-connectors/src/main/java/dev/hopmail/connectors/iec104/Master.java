@@ -3,7 +3,9 @@ package dev.hopmail.connectors.iec104;
 import dev.hopmail.api.Connector;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -15,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Master implements Session.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Master.class);
     private static final int MOST_COMPLAINTS = 20;
+    private static final int MOST_WAITING_READS = 4_096;
     /** Commands wait during an interrogation, so a stream of unreadable messages must not keep one running. */
     private static final long REFRESH_PAUSE_NANOS = 5_000_000_000L;
 
@@ -25,6 +28,9 @@ final class Master implements Session.Listener {
     private final Queue<Operation> operations;
     private final Consumer<String> onEnded;
     private final Set<String> complaints = new HashSet<>();
+    /** By a read's id, the last interrogation that had been sent when it was first tried. */
+    private final SequencedMap<String, Long> waitingReads = new LinkedHashMap<>();
+
     private @Nullable Session session;
     /** Whether a point has changed, by a message that could not be read, since the last interrogation. */
     private boolean outOfDate;
@@ -49,15 +55,26 @@ final class Master implements Session.Listener {
     }
 
     /** Null if the read must be tried again, since an interrogation has yet to show what the point's value is. */
-    Connector.@Nullable Value read(Station.Point point) {
+    Connector.@Nullable Value read(String id, Station.Point point) {
         Reports.Latest latest = reports.latest(point.name());
         if (latest == null) {
             return interrogations.complete()
                     ? Connector.Value.refused(station.name() + " has reported nothing at the address " + point.status())
                     : null;
         } else if (!latest.doubtful() || interrogations.finished() > latest.interrogation()) {
+            waitingReads.remove(id);
             return Connector.Value.of(latest.value());
-        } else if (!interrogations.pending()) {
+        }
+        // A busy point's latest report may be in doubt at every try.
+        long outdated = waitingReads.computeIfAbsent(id, _ -> interrogations.sent());
+        Reports.Latest answer = reports.lastAnswer(point.name());
+        if (answer != null && answer.interrogation() > outdated) {
+            waitingReads.remove(id);
+            return Connector.Value.of(answer.value());
+        } else if (waitingReads.size() > MOST_WAITING_READS) {
+            waitingReads.pollFirstEntry();
+        }
+        if (!interrogations.pending()) {
             interrogations.check();
         }
         return null;
@@ -157,6 +174,7 @@ final class Master implements Session.Listener {
     }
 
     void tick() {
+        reports.tick();
         Operation current = operations.peek();
         boolean checking = current != null && current.awaitsPosition() && interrogations.underWay();
         if (session != null && current != null && current.begun() && current.overdue() && !checking) {

@@ -4,16 +4,18 @@ import dev.hopmail.api.PointValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What a station has reported on one connection. It keeps each point's latest value, and passes on the events. */
 final class Reports {
+    /** Two seconds. They are counted in ticks, so that a pause of the host does not pass for the station's. */
+    private static final int QUIET_TICKS = 40;
+
     /**
      * A point's latest report.
      *
@@ -28,7 +30,13 @@ final class Reports {
     private final Interrogations interrogations;
     private final Map<Integer, Station.Point> byAddress = new HashMap<>();
     private final Map<String, Latest> byPoint = new HashMap<>();
-    private final Set<String> interrogated = new HashSet<>();
+    /** By point, its last report that answered an interrogation. */
+    private final Map<String, Latest> interrogated = new HashMap<>();
+
+    private final AtomicInteger unacknowledged = new AtomicInteger();
+    private int quietTicks;
+    /** The last interrogation after which the station has been quiet, and so has emptied its buffer. */
+    private long drainedAfter;
 
     Reports(Station station, Events events, Interrogations interrogations) {
         this.station = station;
@@ -44,9 +52,28 @@ final class Reports {
         return byPoint.get(point);
     }
 
+    @Nullable
+    Latest lastAnswer(String point) {
+        return interrogated.get(point);
+    }
+
+    void tick() {
+        quietTicks = interrogations.underWay() || unacknowledged.get() > 0 ? 0 : Math.min(quietTicks + 1, QUIET_TICKS);
+        drainedAfter = quietTicks == QUIET_TICKS && !interrogations.pending() ? interrogations.sent() : drainedAfter;
+    }
+
+    /** Whether the last interrogation may have passed that event in the station's buffer. Its time cannot show that it did not. */
+    private boolean mayBeOlder(PointValue event, int cause) {
+        Latest answer = interrogated.get(event.point());
+        return answer != null
+                && drainedAfter != interrogations.sent()
+                && !Events.isCyclic(cause)
+                && !Events.sayTheSame(answer.value(), event);
+    }
+
     /** Whether the station leaves that point out of its interrogations. */
     boolean neverInterrogated(String point) {
-        return interrogations.complete() && !interrogated.contains(point);
+        return interrogations.complete() && !interrogated.containsKey(point);
     }
 
     void stationRestarted() {
@@ -67,10 +94,12 @@ final class Reports {
             PointValue now = type.read(point.name(), asdu, item.element(), station.zone());
             boolean doubtful = !now.interrogated()
                     && (!interrogations.complete()
+                            || mayBeOlder(now, cause)
                             || (now.time() != null && now.time().isBefore(interrogations.sentAt())));
-            Latest before = byPoint.put(point.name(), new Latest(now, interrogations.sent(), answers, doubtful));
+            Latest latest = new Latest(now, interrogations.sent(), answers, doubtful);
+            Latest before = byPoint.put(point.name(), latest);
             if (answers) {
-                interrogated.add(point.name());
+                interrogated.put(point.name(), latest);
             }
             if (!point.agent().isEmpty()) {
                 spooled.add(events.take(
@@ -81,7 +110,13 @@ final class Reports {
                         cause));
             }
         }
-        return CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<?> kept = CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));
+        if (!Events.isCyclic(asdu.cause())) {
+            quietTicks = 0;
+            unacknowledged.incrementAndGet();
+            var _ = kept.whenComplete((_, _) -> unacknowledged.decrementAndGet());
+        }
+        return kept;
     }
 
     /** The points of which a message that cannot be read may report. */

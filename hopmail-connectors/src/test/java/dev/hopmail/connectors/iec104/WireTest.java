@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -205,10 +206,18 @@ final class WireTest {
         }
     }
 
-    @Test
-    void aReadIsNotAnsweredByAnEventThatIsOlderThanTheInterrogation() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @CsvSource({"open-in-2020", "open-in-2099", "open"})
+    void aReadIsNotAnsweredByAnEventThatIsOlderThanTheInterrogation(String event)
+            throws IOException, InterruptedException {
         try (Script station = new Script("")) {
-            station.say(answer("open-in-2020"));
+            // While this answer is not acknowledged, no pause shows that the station's buffer is empty.
+            station.bench.synced = new CompletableFuture<>();
+            station.say("46010400 0100 000000 00");
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            station.say(answer("shown-closed"));
+            station.say("64010a00 0100 000000 14");
+            station.say(answer(event));
             station.bench.nextChange();
 
             assertThat(station.bench
@@ -219,6 +228,26 @@ final class WireTest {
                     .isNull();
             assertThat(station.request()).isEqualTo(INTERROGATION);
             station.say(answer("shown-closed"));
+            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+                            .as(PointValue.class)
+                            .on())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aReadGetsItsInterrogationsValueThoughTheBufferGoesOn() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say(answer("open-in-2020"));
+            station.bench.nextChange();
+            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)))
+                    .failsWithin(1, TimeUnit.MINUTES);
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            station.say(answer("shown-closed"));
+            station.say(answer("open-in-2099"));
+            station.say("64010a00 0100 000000 14");
+            station.bench.nextChange();
+
             assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
                             .as(PointValue.class)
                             .on())

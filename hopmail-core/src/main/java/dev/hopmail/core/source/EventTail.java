@@ -12,6 +12,8 @@ import java.util.List;
  * @param chunks the end of the last chunk of entries that was dropped, and of each whole one since
  * @param oldestMicros the time of the first event
  * @param newestMicros the latest time of any event
+ * @param tickStart the place of the first of the last entries that have one time
+ * @param tickMicros that time
  * @param untimedHost the one that brought the last event without a time, or empty
  * @param untimedMicros when it took that
  * @param untimedByStandby whether it did so as a standby
@@ -25,6 +27,8 @@ public record EventTail(
         List<ChunkEnd> chunks,
         long oldestMicros,
         long newestMicros,
+        long tickStart,
+        long tickMicros,
         int nextTag,
         String untimedHost,
         long untimedMicros,
@@ -32,9 +36,9 @@ public record EventTail(
         long untimedCount,
         List<Reporter> reporters) {
     public static final EventTail NONE =
-            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, "", 0, false, 0, List.of());
+            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, 0, 0, "", 0, false, 0, List.of());
 
-    private static final int OBJECT_BYTES = 128;
+    private static final int OBJECT_BYTES = 160;
 
     /** When the chunk's last event was taken, and the latest time of any event by then. */
     @Since(9)
@@ -52,6 +56,11 @@ public record EventTail(
      * @param strayed whether it has brought a new event since it last repeated one or reached the end
      * @param micros the time of its last event
      * @param takenMicros when it took that
+     * @param heardMicros when that came, by its depot's clock
+     * @param inheritedMicros the latest time of any event that its spool may not know, since another has brought it
+     * @param lostTick the start of the last tick in which it has lost its place, or -1
+     * @param holeAt the tail's end when the agent last had a gap or an event from it, if events may be missing near its place. Otherwise -1
+     * @param holeMicros the tick in which they may be missing
      */
     @Since(9)
     public record Reporter(
@@ -66,7 +75,12 @@ public record EventTail(
             boolean mirrors,
             boolean strayed,
             long micros,
-            long takenMicros) {}
+            long takenMicros,
+            long heardMicros,
+            long inheritedMicros,
+            long lostTick,
+            long holeAt,
+            long holeMicros) {}
 
     long bytes() {
         long bytes =

@@ -20,7 +20,19 @@ public record Sighting(long digest, long takenMicros, Sort sort) {
         TIMED,
         UNTIMED,
         /** It has no time, and came at the start of a connection, where repeats come. */
-        UNTIMED_AT_START
+        UNTIMED_AT_START,
+        /** It has no time, and may have waited at its device for any length of time. */
+        UNTIMED_LAGGING,
+        /** It has a time, and came where repeats come. */
+        TIMED_AT_START
+    }
+
+    boolean untimed() {
+        return sort == Sort.UNTIMED || sort == Sort.UNTIMED_AT_START || sort == Sort.UNTIMED_LAGGING;
+    }
+
+    boolean atStart() {
+        return sort == Sort.UNTIMED_AT_START || sort == Sort.TIMED_AT_START;
     }
 
     boolean unique() {

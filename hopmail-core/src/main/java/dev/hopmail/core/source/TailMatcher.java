@@ -18,6 +18,8 @@ public final class TailMatcher {
 
     public enum Verdict {
         NEW,
+        /** Its host's last gap came before another's events, and what it stands for may follow those. */
+        NEW_AFTER_GAP,
         /** It is a repeat, or the last gap stands for it too. */
         LEFT_OUT,
         /** A gap takes its place. */
@@ -59,6 +61,8 @@ public final class TailMatcher {
     private final List<ChunkEnd> chunks;
     private long oldestMicros;
     private long newestMicros;
+    private long tickStart;
+    private long tickMicros;
     private String untimedHost;
     private long untimedMicros;
     private boolean untimedByStandby;
@@ -72,6 +76,11 @@ public final class TailMatcher {
     private boolean strayed;
     private long micros;
     private long takenMicros;
+    private long heardMicros;
+    private long inheritedMicros;
+    private long lostTick = NOWHERE;
+    private long holeAt = NOWHERE;
+    private long holeMicros;
     /** Whether this call's last message is a gap. That of an earlier call may have been read, and stands for no more. */
     private boolean told;
 
@@ -85,6 +94,8 @@ public final class TailMatcher {
         chunks = new ArrayList<>(tail.chunks());
         oldestMicros = tail.oldestMicros();
         newestMicros = tail.newestMicros();
+        tickStart = tail.tickStart();
+        tickMicros = tail.tickMicros();
         untimedHost = tail.untimedHost();
         untimedMicros = tail.untimedMicros();
         untimedByStandby = tail.untimedByStandby();
@@ -101,6 +112,10 @@ public final class TailMatcher {
             untimedMet = before.untimedMet();
             micros = before.micros();
             takenMicros = before.takenMicros();
+            heardMicros = before.heardMicros();
+            lostTick = before.lostTick();
+            holeAt = before.holeAt();
+            holeMicros = before.holeMicros();
         } else if (others.size() == MOST_REPORTERS) {
             others.removeFirst();
         }
@@ -112,22 +127,28 @@ public final class TailMatcher {
             strayed = before.strayed();
             skipped = before.skipped();
             mirrors = before.mirrors();
+            inheritedMicros = isBehind() ? newestMicros : before.inheritedMicros();
         } else {
             tag = tail.nextTag();
             nextTag = (tag + 1) & TAG_MASK;
+            inheritedMicros = newestMicros;
         }
     }
 
     /** For an event whose position is new, in order. */
     public Verdict judge(Sighting event, long eventMicros, long nowMicros) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
+        heardMicros = nowMicros;
         if (event.sort() == Sighting.Sort.PLAIN) {
             return judgePlain();
-        } else if (event.sort() == Sighting.Sort.UNTIMED || event.sort() == Sighting.Sort.UNTIMED_AT_START) {
-            return judgeUntimed(event.sort() == Sighting.Sort.UNTIMED_AT_START);
         }
+        return event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
+    }
+
+    private Verdict judgeTimed(Sighting event, long eventMicros) {
         long earlierMicros = micros;
-        micros = Math.min(eventMicros, nowMicros);
+        micros = eventMicros;
+        holeMicros = Math.min(holeMicros, micros);
         long place = find(event.digest(), event.unique() ? 0 : next);
         if (place != NOWHERE) {
             // The agent had this event before a plain one that the device sent earlier.
@@ -136,11 +157,17 @@ public final class TailMatcher {
             boolean inPlace = !undone && (event.unique() || !strayed);
             repeat(place, micros > earlierMicros);
             return inPlace ? Verdict.LEFT_OUT : withhold();
-        } else if (find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE
-                || isLate(last != NOWHERE && micros >= earlierMicros)) {
+        } else if ((!event.unique() && hasLostItsPlace())
+                || find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE
+                || isLate(last != NOWHERE && micros >= earlierMicros)
+                || (event.atStart() && mayRepeatUnseen())) {
+            holeAt = start + size;
+            holeMicros = micros;
             return withhold();
         }
+        boolean gapWasEarly = holeAt != NOWHERE && othersHaveAny(holeAt, start + size) && !told;
         add(event.digest());
+        holeAt = holeAt == NOWHERE || micros > holeMicros ? NOWHERE : start + size;
         strayed = micros <= newestMicros && othersHaveAny(next, start + size);
         if (micros > newestMicros) {
             next = start + size;
@@ -148,7 +175,13 @@ public final class TailMatcher {
             newestMicros = micros;
         }
         told = false;
-        return Verdict.NEW;
+        return gapWasEarly ? Verdict.NEW_AFTER_GAP : Verdict.NEW;
+    }
+
+    /** The agent gets a gap from the host's spool. */
+    public void spoolHasGap() {
+        holeAt = start + size;
+        holeMicros = Long.MAX_VALUE;
     }
 
     /** The host has lost its spool, so what that brought counts as another host's. */
@@ -167,11 +200,12 @@ public final class TailMatcher {
     }
 
     /** Nothing tells its repeat from a new event, so only one host at a time may bring such events. */
-    private Verdict judgeUntimed(boolean atStart) {
-        boolean fromAnother = !untimedHost.isEmpty() && !untimedHost.equals(host);
+    private Verdict judgeUntimed(Sighting event) {
         boolean owesCopies = (standby || untimedByStandby) && untimedMet < untimedCount;
-        long span = owesCopies ? LAG_MICROS : SKEW_MICROS;
-        if (wasPassed() || (fromAnother && (atStart || takenMicros <= untimedMicros + span))) {
+        boolean mayBeCopy = event.atStart()
+                || (owesCopies && event.sort() == Sighting.Sort.UNTIMED_LAGGING)
+                || takenMicros <= untimedMicros + (owesCopies ? LAG_MICROS : SKEW_MICROS);
+        if (wasPassed() || (untimedByAnother() && mayBeCopy)) {
             untimedMet = Math.min(untimedMet + 1, untimedCount);
             return withhold();
         }
@@ -184,7 +218,14 @@ public final class TailMatcher {
         return Verdict.NEW;
     }
 
+    private boolean untimedByAnother() {
+        return !untimedHost.isEmpty() && !untimedHost.equals(host);
+    }
+
     private void repeat(long place, boolean ticked) {
+        // It may equal the entry by chance, and stand for another event of that tick.
+        lostTick = place > Math.max(last + 1, tickStart) ? tickStart : lostTick;
+        holeAt = micros > holeMicros ? NOWHERE : holeAt;
         // Once the device's clock has moved on, no event equals one that was passed over before.
         skipped = ticked ? next : skipped;
         next = Math.max(next, place + 1);
@@ -205,10 +246,41 @@ public final class TailMatcher {
         if (behind && takenMicros <= dropped.takenMicros() + SKEW_MICROS) {
             return true;
         }
-        boolean rivalled = others.stream().anyMatch(other -> takenMicros <= other.takenMicros() + RIVALRY_MICROS);
-        boolean inOldTime = behind && micros >= oldestMicros && micros <= dropped.newestMicros();
-        boolean overtaken = (mirrors || wasPassed()) && micros <= newestMicros && othersHaveAny(next, start + size);
-        return (inOldTime && (goesOn || rivalled)) || (overtaken && rivalled);
+        boolean rivalled = isRivalled();
+        boolean followed = mirrors ? othersHaveAny(next, start + size) : isBehind();
+        boolean overtaken = (mirrors || goesOn || wasPassed()) && micros <= newestMicros && followed;
+        return (behind && isOfDroppedTime() && (goesOn || rivalled)) || (overtaken && rivalled);
+    }
+
+    /** Whether an event from a connection's start may repeat one that its own spool does not know, and that the tail lacks. */
+    private boolean mayRepeatUnseen() {
+        // A station may send a change without a time, and later with one.
+        boolean mayBeCopy =
+                untimedByAnother() && micros >= untimedMicros - LAG_MICROS && micros <= untimedMicros + SKEW_MICROS;
+        return mayBeCopy || (isOfDroppedTime() && micros <= inheritedMicros);
+    }
+
+    private boolean isOfDroppedTime() {
+        return start > 0
+                && micros >= oldestMicros
+                && micros <= chunks.getFirst().newestMicros();
+    }
+
+    /** Times do not order one tick's events. So a host may add to another's only if it has repeated just those, in their order. */
+    private boolean hasLostItsPlace() {
+        if (micros == tickMicros && isBehind()) {
+            lostTick = tickStart;
+        }
+        return micros == tickMicros && lostTick == tickStart && isRivalled();
+    }
+
+    /** Whether other hosts' entries follow the last that it has brought under any boot. */
+    private boolean isBehind() {
+        return last + 1 < start + size;
+    }
+
+    private boolean isRivalled() {
+        return others.stream().anyMatch(other -> takenMicros <= other.heardMicros() + RIVALRY_MICROS);
     }
 
     /** Whether another host has brought what it took after this event was taken. */
@@ -248,6 +320,8 @@ public final class TailMatcher {
             entries = Arrays.copyOf(entries, size + CHUNK / 16);
         }
         last = start + size;
+        tickStart = micros == tickMicros ? tickStart : last;
+        tickMicros = micros;
         oldestMicros = last == 0 ? micros : oldestMicros;
         entries[size++] = (digest & ~TAG_MASK) | tag;
         if (size % CHUNK == 0) {
@@ -265,13 +339,31 @@ public final class TailMatcher {
     public EventTail tail() {
         List<Reporter> reporters = new ArrayList<>(others);
         reporters.add(new Reporter(
-                host, boot, tag, skipped, next, last, plainAt, untimedMet, mirrors, strayed, micros, takenMicros));
+                host,
+                boot,
+                tag,
+                skipped,
+                next,
+                last,
+                plainAt,
+                untimedMet,
+                mirrors,
+                strayed,
+                micros,
+                takenMicros,
+                heardMicros,
+                inheritedMicros,
+                lostTick,
+                holeAt,
+                holeMicros));
         return new EventTail(
                 Arrays.copyOf(entries, size),
                 start,
                 List.copyOf(chunks),
                 oldestMicros,
                 newestMicros,
+                tickStart,
+                tickMicros,
                 nextTag,
                 untimedHost,
                 untimedMicros,

@@ -12,6 +12,7 @@ import dev.hopmail.core.spool.SpoolQueue.Offer;
 import dev.hopmail.core.spool.SpooledEvent.Kind;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -22,6 +23,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
@@ -248,12 +251,12 @@ public final class EventSpool {
 
         @Override
         public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
-            return hand(recordOf(Kind.EVENT, agent, time, event), null);
+            return hand(recordOf(Kind.EVENT, agent, time, event), null, null);
         }
 
         @Override
         public CompletableFuture<Void> appendOnce(String agent, Instant time, Object event) {
-            return hand(recordOf(Kind.UNIQUE_EVENT, agent, time, event), null);
+            return hand(recordOf(Kind.UNIQUE_EVENT, agent, time, event), null, null);
         }
 
         @Override
@@ -268,15 +271,23 @@ public final class EventSpool {
             return new Connection() {
                 @Override
                 public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
-                    return hand(
-                            recordOf(
-                                    time == null
-                                            ? line.kindOfUntimed(context.env().nanos())
-                                            : Kind.TIMED_EVENT,
-                                    agent,
-                                    time,
-                                    event),
-                            line);
+                    return take(agent, time, event, null);
+                }
+
+                @Override
+                public CompletableFuture<Void> appendChange(
+                        String agent, @Nullable Instant time, Function<@Nullable Instant, Object> reportAt) {
+                    return take(agent, time, reportAt.apply(time), micros -> digestOf(reportAt, micros));
+                }
+
+                private CompletableFuture<Void> take(
+                        String agent, @Nullable Instant time, Object event, @Nullable LongUnaryOperator digestAt) {
+                    SpooledEvent checked = recordOf(Kind.EVENT, agent, time, event);
+                    Kind kind = line.take(time != null, context.env().nanos());
+                    CompletableFuture<Void> synced = hand(checked.as(kind), line, digestAt);
+                    var _ = synced.whenComplete(
+                            (_, _) -> line.settled(context.env().nanos()));
+                    return synced;
                 }
 
                 @Override
@@ -284,11 +295,13 @@ public final class EventSpool {
                     return hand(
                             SpooledEvent.notice(Kind.GAP, nameOf(agent), 0, cause, context.micros())
                                     .creating(createAs),
+                            null,
                             null);
                 }
 
                 @Override
                 public void stillUp() {
+                    line.stillUp(context.env().nanos());
                     context.thread()
                             .execute(() -> queues.values().forEach(queue -> {
                                 QueueName name = queue.name();
@@ -298,6 +311,18 @@ public final class EventSpool {
                             }));
                 }
             };
+        }
+
+        /** On the host's thread, which a connector's fault must not end. */
+        private long digestOf(Function<@Nullable Instant, Object> reportAt, long micros) {
+            try {
+                Instant time = micros == 0 ? null : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+                return SpooledEvent.digestOf(micros, Payload.of(reportAt.apply(time)));
+            } catch (RuntimeException e) {
+                context.warn(
+                        "change " + device, "A change of " + device + " cannot be compared with earlier ones: " + e);
+                return 0;
+            }
         }
 
         private QueueName nameOf(String agent) {
@@ -320,8 +345,9 @@ public final class EventSpool {
             return new SpooledEvent(kind, 0, 0, micros, now, nameOf(agent), createAs, own);
         }
 
-        private CompletableFuture<Void> hand(SpooledEvent record, @Nullable DeviceConnection line) {
-            Offer offer = new Offer(record, line, new CompletableFuture<>());
+        private CompletableFuture<Void> hand(
+                SpooledEvent record, @Nullable DeviceConnection line, @Nullable LongUnaryOperator digestAt) {
+            Offer offer = new Offer(record, line, digestAt, new CompletableFuture<>());
             return handOver.test(() -> offer(offer))
                     ? offer.synced().copy()
                     : CompletableFuture.failedFuture(stopped());

@@ -2,6 +2,7 @@ package dev.hopmail.core.spool;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * device  agent  timed digest:8 ...
- * segment:8  bytes:8  lastMicros:8  kept:4  level:4  createAs  untimed digest:8 ...
+ * segment:8  bytes:8  lastMicros:8  kept:4  level:4  createAs  count:4  passed digest:8 ...  untimed digest:8 ...
  * </pre>
  *
  * @param more null if release 0.7.0 wrote it
@@ -23,7 +24,15 @@ record Head(QueueName name, long[] timed, @Nullable More more) {
      *
      * @param level the cluster's, as far as the host knew
      */
-    record More(long segment, long bytes, long lastMicros, int kept, int level, String createAs, long[] untimed) {}
+    record More(
+            long segment,
+            long bytes,
+            long lastMicros,
+            int kept,
+            int level,
+            String createAs,
+            long[] passed,
+            long[] untimed) {}
 
     byte[] encode(String file) {
         ByteBuffer body = ByteBuffer.allocate(Blocks.sizeOf(name.device(), name.agent()) + Long.BYTES * timed.length);
@@ -32,9 +41,11 @@ record Head(QueueName name, long[] timed, @Nullable More more) {
         if (more == null) {
             return first;
         }
-        body = ByteBuffer.allocate(Blocks.sizeOf(more.createAs) + Long.BYTES * (4 + more.untimed.length));
+        body = ByteBuffer.allocate(
+                Blocks.sizeOf(more.createAs) + Long.BYTES * (5 + more.passed.length + more.untimed.length));
         body.putLong(more.segment).putLong(more.bytes).putLong(more.lastMicros);
         Blocks.putTexts(body.putInt(more.kept).putInt(more.level), more.createAs);
+        putAll(body.putInt(more.passed.length), more.passed);
         byte[] second = Blocks.frame(file + MORE, putAll(body, more.untimed));
         return ByteBuffer.allocate(first.length + second.length)
                 .put(first)
@@ -64,6 +75,7 @@ record Head(QueueName name, long[] timed, @Nullable More more) {
                 body.getInt(),
                 body.getInt(),
                 Blocks.getText(body),
+                take(body, body.getInt()),
                 rest(body));
     }
 
@@ -75,8 +87,10 @@ record Head(QueueName name, long[] timed, @Nullable More more) {
     }
 
     private static long[] rest(ByteBuffer body) {
-        long[] digests = new long[body.remaining() / Long.BYTES];
-        body.asLongBuffer().get(digests);
-        return digests;
+        return take(body, body.remaining() / Long.BYTES);
+    }
+
+    private static long[] take(ByteBuffer body, int count) {
+        return LongStream.range(0, count).map(_ -> body.getLong()).toArray();
     }
 }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.spool;
 
-import dev.hopmail.core.node.Feature;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -156,6 +155,7 @@ final class QueueFiles {
                             marked = new String(bytes, StandardCharsets.UTF_8);
                             List<String> lines = marked.lines().toList();
                             era = lines.isEmpty() ? "" : lines.getFirst();
+                            repeats.loaded();
                             return contiguous
                                     && !readFailed
                                     && !lines.isEmpty()
@@ -203,6 +203,10 @@ final class QueueFiles {
             for (long digest : more.untimed()) {
                 repeats.untimed.add(digest);
             }
+            for (long digest : more.passed()) {
+                repeats.passed.add(digest);
+            }
+            repeats.passed.synced();
             context.usage().savedLevel = Math.max(context.usage().savedLevel, more.level());
         }
         repeats.synced();
@@ -263,7 +267,7 @@ final class QueueFiles {
 
     CompletableFuture<?> append(Segment segment, byte[] bytes) {
         boolean begins = segments.peekLast() != segment;
-        if (!headExists || (begins && segment.number > headSegment + SEGMENTS_A_HEAD)) {
+        if (repeats.takePassed() || !headExists || (begins && segment.number > headSegment + SEGMENTS_A_HEAD)) {
             saveHead();
         }
         if (begins) {
@@ -276,11 +280,9 @@ final class QueueFiles {
     /** So many more bytes of that segment are synced. */
     void synced(Segment segment, int bytes) {
         segment.bytes += bytes;
-        // Records of level 8 do not say which events have no time.
-        boolean unrecorded = repeats.untimed.hasUnsynced() && !Feature.EVENT_TAILS.existsAt(context.level());
         repeats.synced();
         headCurrent = false;
-        if (repeats.takeWithheld() || unrecorded) {
+        if (repeats.takeWithheld()) {
             saveHead();
         }
     }
@@ -375,6 +377,7 @@ final class QueueFiles {
                 repeats.kept,
                 context.level(),
                 createAs,
+                repeats.passed.toSave(),
                 repeats.untimed.toSave());
         headCurrent = true;
         headSegment = more.segment();

@@ -1,6 +1,9 @@
 package dev.hopmail.core.spool;
 
 import dev.hopmail.core.spool.SpooledEvent.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,8 @@ final class Repeats {
 
     final Tail timed = new Tail();
     final Tail untimed = new Tail();
+    /** Events that the spool has refused, and after which it has kept others. Their repeats would come out of order. */
+    final Tail passed = new Tail();
     /** The device's time of the last event in {@link #timed}. */
     long lastMicros;
 
@@ -67,6 +72,25 @@ final class Repeats {
     /** The end of {@link #untimed} at the last sign of life. */
     private long heardThrough;
 
+    /** Events of {@link #refusedOn} that the spool has refused since it last kept one. */
+    private final List<Long> refused = new ArrayList<>();
+
+    private @Nullable DeviceConnection refusedOn;
+    private boolean passedAny;
+    private long passedHeardThrough;
+    /** The ends of the tails as earlier processes left them, and the time of their last event that had one. */
+    private long inheritedTimed;
+
+    private long inheritedUntimed;
+    private long inheritedMicros;
+
+    /** It has all that earlier processes left. */
+    void loaded() {
+        inheritedTimed = timed.end();
+        inheritedUntimed = untimed.end();
+        inheritedMicros = lastMicros;
+    }
+
     boolean isOn(DeviceConnection given) {
         return line == given;
     }
@@ -81,13 +105,68 @@ final class Repeats {
         strayed = false;
         timedHeardThrough = 0;
         heardThrough = 0;
+        passedHeardThrough = 0;
+    }
+
+    /** That event of that connection is lost. */
+    void refused(SpooledEvent event, DeviceConnection by) {
+        if (refusedOn != by) {
+            refused.clear();
+            refusedOn = by;
+        }
+        // The device can repeat only the last.
+        if (refused.size() == 2 * kept) {
+            refused.subList(0, kept).clear();
+        }
+        refused.add(event.digest());
+    }
+
+    /** A new event of the present connection is about to be written. */
+    void passRefused() {
+        if (refusedOn == line && !refused.isEmpty()) {
+            refused.forEach(passed::add);
+            passed.synced();
+            passed.dropBefore(passed.end() - kept);
+            passedAny = true;
+        }
+        refused.clear();
+    }
+
+    /** Whether {@link #passed} has grown since the last call. */
+    boolean takePassed() {
+        boolean any = passedAny;
+        passedAny = false;
+        return any;
+    }
+
+    /**
+     * Whether an earlier process may have kept that change in its other form, with or without a time. Its connector has forgotten
+     * that.
+     *
+     * @param digestAt gives the change's digest if it had that time, or none for 0
+     */
+    boolean mayBeSecondReport(SpooledEvent event, LongUnaryOperator digestAt) {
+        if (event.kind().isUntimed()) {
+            return forgottenBefore < inheritedTimed
+                    && timed.find(digestAt.applyAsLong(inheritedMicros), 0, inheritedTimed) != Tail.NOWHERE;
+        }
+        return untimed.hasAnyBefore(inheritedUntimed)
+                && untimed.find(digestAt.applyAsLong(0), 0, inheritedUntimed) != Tail.NOWHERE;
     }
 
     Verdict judge(SpooledEvent event) {
+        Verdict verdict = judgeByTail(event);
+        boolean early = event.kind() == Kind.EARLY_TIMED_EVENT || event.kind() == Kind.EARLY_UNTIMED_EVENT;
+        return verdict == Verdict.NEW && early && passed.end() > 0 && passed.has(event.digest())
+                ? Verdict.DOUBTFUL
+                : verdict;
+    }
+
+    private Verdict judgeByTail(SpooledEvent event) {
         return switch (event.kind()) {
             case UNIQUE_EVENT -> lacks(event) ? Verdict.NEW : Verdict.REPEAT;
-            case TIMED_EVENT -> judgeTimed(event);
-            case UNTIMED_EVENT, EARLY_UNTIMED_EVENT -> judgeUntimed(event);
+            case TIMED_EVENT, EARLY_TIMED_EVENT -> judgeTimed(event);
+            case UNTIMED_EVENT, EARLY_UNTIMED_EVENT, LAGGING_UNTIMED_EVENT -> judgeUntimed(event);
             case EVENT, GAP, DOUBT, REBOOT -> Verdict.NEW;
         };
     }
@@ -141,14 +220,14 @@ final class Repeats {
     }
 
     boolean lacks(SpooledEvent record) {
-        return timed.find(record.digest(), 0, timed.end()) == Tail.NOWHERE;
+        return !timed.has(record.digest());
     }
 
     /** That record is being written, or was read back. */
     void add(SpooledEvent record) {
         if (record.kind().isUntimed()) {
             untimed.add(record.digest());
-        } else if (record.kind() == Kind.TIMED_EVENT || record.kind() == Kind.UNIQUE_EVENT) {
+        } else if (record.kind().isTimed() || record.kind() == Kind.UNIQUE_EVENT) {
             timed.add(record.digest());
             lastMicros = record.micros();
         }
@@ -177,6 +256,8 @@ final class Repeats {
         boolean dropped = untimed.dropBefore(heardThrough);
         boolean quiet = heardThrough == untimed.end();
         heardThrough = untimed.end();
-        return dropped && quiet;
+        boolean forgotPassed = passed.dropBefore(passedHeardThrough);
+        passedHeardThrough = passed.end();
+        return (dropped && quiet) || forgotPassed;
     }
 }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,21 @@ final class SpoolQueue {
 
     private static final String ALIKE =
             "after a new connection the device sent events that equal its last ones, and may be repeats or new";
+    private static final String SECOND_REPORT =
+            "after its host's restart the device sent a change that may be new, or the copy of an earlier one";
     /** How long a repeat may pause, while its events are not acknowledged. */
     private static final long REPEAT_PAUSE_NANOS = 1_000_000_000;
 
-    /** An event or a gap that has no number yet, the connection by which it came, and who waits for it. */
-    record Offer(SpooledEvent event, @Nullable DeviceConnection line, CompletableFuture<Void> synced) {}
+    /**
+     * An event or a gap that has no number yet, the connection by which it came, and who waits for it.
+     *
+     * @param digestAt for a change that its device may report twice, as {@link Repeats#mayBeSecondReport}
+     */
+    record Offer(
+            SpooledEvent event,
+            @Nullable DeviceConnection line,
+            @Nullable LongUnaryOperator digestAt,
+            CompletableFuture<Void> synced) {}
 
     /** One write. {@code lost} and {@code doubt} are what its notices tell. */
     private static final class Batch {
@@ -226,6 +237,9 @@ final class SpoolQueue {
     void lose(Offer offer, String cause) {
         QueueName name = offer.event().name();
         files.saw(offer.event());
+        if (offer.line() != null && !offer.event().isNotice()) {
+            files.repeats.refused(offer.event(), offer.line());
+        }
         owe(1);
         lossCause = cause;
         context.warn("lost " + name.device(), "Events of " + name.device() + " are being lost, because " + cause);
@@ -350,13 +364,20 @@ final class SpoolQueue {
         List<Offer> earlier = List.copyOf(unfinished);
         unfinished.clear();
         earlier.forEach(each -> store(batch, each, verdict == Repeats.Verdict.REPEAT ? null : alike));
-        store(batch, offer, verdict == Repeats.Verdict.NEW ? event : verdict == Repeats.Verdict.REPEAT ? null : alike);
+        if (verdict != Repeats.Verdict.NEW) {
+            store(batch, offer, verdict == Repeats.Verdict.REPEAT ? null : alike);
+        } else if (offer.digestAt() != null && files.repeats.mayBeSecondReport(event, offer.digestAt())) {
+            store(batch, offer, noticeOf(event.name(), Kind.GAP, 0, SECOND_REPORT));
+        } else {
+            store(batch, offer, event);
+        }
     }
 
     /** If nothing has followed that offer, it may be a new event that looks like an old one. */
     private void endPause(Offer last) {
         if (!unfinished.isEmpty() && unfinished.getLast().equals(last)) {
-            add(new Offer(noticeOf(last.event().name(), Kind.GAP, 0, ALIKE), last.line(), new CompletableFuture<>()));
+            add(new Offer(
+                    noticeOf(last.event().name(), Kind.GAP, 0, ALIKE), last.line(), null, new CompletableFuture<>()));
         }
     }
 
@@ -368,7 +389,11 @@ final class SpoolQueue {
             batch.offers.add(offer);
         } else if (hasRoom(batch.bytes.size() + record.payload().bytes().length)) {
             noticeLoss(batch, record.name());
-            position += record.isNotice() ? 1 : 0;
+            if (record.isNotice()) {
+                position++;
+            } else if (offer.line() != null) {
+                files.repeats.passRefused();
+            }
             put(batch, record);
             batch.offers.add(offer);
         } else {

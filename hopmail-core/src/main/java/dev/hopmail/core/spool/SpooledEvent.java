@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * kind:1  boot:8  position:8  micros:8  [takenMicros:8]  device  agent  createAs  payload's kind  payload
  * </pre>
  *
- * From level 9 it has {@code takenMicros}, which a bit of its kind's byte says.
+ * From level 9 it has {@code takenMicros}, which a bit of its kind's byte says. A host with an empty disk writes level 8 until it
+ * has heard of the cluster. That has no kind for an event without a time, so the last three digits of {@code micros} mark one.
  *
  * @param boot drawn afresh unless the disk is known to be whole, so that an old copy of the folder uses no number again
  * @param micros the device's time, if it gave one
@@ -35,6 +36,9 @@ record SpooledEvent(
         String createAs,
         Payload payload) {
     private static final int HAS_TAKEN = 0x40;
+    private static final long MICROS_A_MILLI = 1_000;
+    private static final long UNTIMED_MARK = 998;
+    private static final long EARLY_MARK = 999;
 
     /** The order is part of the disk format. */
     enum Kind {
@@ -51,11 +55,19 @@ record SpooledEvent(
         TIMED_EVENT,
         /** One without. From level 9. */
         UNTIMED_EVENT,
-        /** The same, in a connection's first seconds. From level 9. */
-        EARLY_UNTIMED_EVENT;
+        /** The same, at a connection's start. From level 9. */
+        EARLY_UNTIMED_EVENT,
+        /** The same, from a device that may have a backlog. From level 9. */
+        LAGGING_UNTIMED_EVENT,
+        /** One with a time, at a connection's start. From level 9. */
+        EARLY_TIMED_EVENT;
+
+        boolean isTimed() {
+            return this == TIMED_EVENT || this == EARLY_TIMED_EVENT;
+        }
 
         boolean isUntimed() {
-            return this == UNTIMED_EVENT || this == EARLY_UNTIMED_EVENT;
+            return this == UNTIMED_EVENT || this == EARLY_UNTIMED_EVENT || this == LAGGING_UNTIMED_EVENT;
         }
     }
 
@@ -68,6 +80,10 @@ record SpooledEvent(
         return new SpooledEvent(kind, inBoot, at, micros, takenMicros, name, createAs, payload);
     }
 
+    SpooledEvent as(Kind other) {
+        return new SpooledEvent(other, boot, position, micros, takenMicros, name, createAs, payload);
+    }
+
     SpooledEvent creating(String type) {
         return new SpooledEvent(kind, boot, position, micros, takenMicros, name, type, payload);
     }
@@ -78,8 +94,13 @@ record SpooledEvent(
 
     /** Of its device's time and its content. */
     long digest() {
+        return digestOf(kind.isUntimed() ? 0 : micros, payload);
+    }
+
+    /** {@code micros} is 0 for an event without a time. */
+    static long digestOf(long micros, Payload payload) {
         MessageDigest digest = QueueName.sha256();
-        digest.update(((kind.isUntimed() ? 0 : micros) + " " + payload.kind() + "\0").getBytes(StandardCharsets.UTF_8));
+        digest.update((micros + " " + payload.kind() + "\0").getBytes(StandardCharsets.UTF_8));
         return ByteBuffer.wrap(digest.digest(payload.bytes())).getLong();
     }
 
@@ -97,6 +118,8 @@ record SpooledEvent(
             case TIMED_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.TIMED);
             case UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED);
             case EARLY_UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED_AT_START);
+            case LAGGING_UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED_LAGGING);
+            case EARLY_TIMED_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.TIMED_AT_START);
             case GAP, DOUBT, REBOOT -> null;
         };
     }
@@ -105,14 +128,23 @@ record SpooledEvent(
         String[] texts = {name.device(), name.agent(), createAs, payload.kind()};
         ByteBuffer body = ByteBuffer.allocate(1 + 4 * Long.BYTES + Blocks.sizeOf(texts) + payload.bytes().length);
         boolean hasTaken = Feature.EVENT_TAILS.existsAt(level);
-        Kind ofLevel8 = kind == Kind.TIMED_EVENT ? Kind.UNIQUE_EVENT : kind.isUntimed() ? Kind.EVENT : kind;
+        Kind ofLevel8 = kind.isTimed() ? Kind.UNIQUE_EVENT : kind.isUntimed() ? Kind.EVENT : kind;
         body.put((byte) (hasTaken ? kind.ordinal() | HAS_TAKEN : ofLevel8.ordinal()));
-        body.putLong(boot).putLong(position).putLong(micros);
+        body.putLong(boot).putLong(position).putLong(hasTaken || ofLevel8 != Kind.EVENT ? micros : markedMicros());
         if (hasTaken) {
             body.putLong(takenMicros);
         }
         Blocks.putTexts(body, texts);
         return Blocks.frame(file, body.put(payload.bytes()));
+    }
+
+    private long markedMicros() {
+        long mark = kind == Kind.EARLY_UNTIMED_EVENT ? EARLY_MARK : UNTIMED_MARK;
+        long rest = micros % MICROS_A_MILLI;
+        if (kind.isUntimed()) {
+            return Math.max(mark, micros - Math.floorMod(rest - mark, MICROS_A_MILLI));
+        }
+        return micros - Math.max(0, rest - (UNTIMED_MARK - 1));
     }
 
     static SpooledEvent decode(ByteBuffer body) {
@@ -124,7 +156,9 @@ record SpooledEvent(
         long takenMicros = (first & HAS_TAKEN) == 0 ? micros : body.getLong();
         if (first == Kind.UNIQUE_EVENT.ordinal()) {
             // Level 8 wrote a connection's events so too.
-            kind = Kind.TIMED_EVENT;
+            kind = Kind.EARLY_TIMED_EVENT;
+        } else if (first == Kind.EVENT.ordinal() && micros % MICROS_A_MILLI >= UNTIMED_MARK) {
+            kind = micros % MICROS_A_MILLI == EARLY_MARK ? Kind.EARLY_UNTIMED_EVENT : Kind.LAGGING_UNTIMED_EVENT;
         }
         QueueName name = new QueueName(Blocks.getText(body), Blocks.getText(body));
         String createAs = Blocks.getText(body);

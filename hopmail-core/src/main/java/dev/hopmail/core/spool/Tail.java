@@ -38,8 +38,12 @@ final class Tail {
         syncedEnd = end();
     }
 
-    boolean hasUnsynced() {
-        return syncedEnd < end();
+    boolean hasAnyBefore(long place) {
+        return start < place;
+    }
+
+    boolean has(long digest) {
+        return find(digest, 0, end()) != NOWHERE;
     }
 
     void dropUnsynced() {

@@ -177,6 +177,12 @@ final class ConnectorThread implements Connector, AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Void> appendChange(
+                String agent, @Nullable Instant time, Function<@Nullable Instant, Object> reportAt) {
+            return connection.appendChange(agent, time, reportAt).whenCompleteAsync((_, _) -> {}, receipts);
+        }
+
+        @Override
         public CompletableFuture<Void> missed(String agent, String cause) {
             return connection.missed(agent, cause).whenCompleteAsync((_, _) -> {}, receipts);
         }

@@ -54,7 +54,7 @@ final class EventsOnce {
     /**
      * {@code mayBeLost} says which events a gap can excuse.
      *
-     * @param mayBeLate whether an event that a failing disk has refused may still come, if a gap follows before any event in its place
+     * @param mayBeLate whether a spool was lost, and with it what it had refused. Such an event may still come, if a gap follows before any event in its place
      */
     static void checkPlaces(
             List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost, boolean mayBeLate) {

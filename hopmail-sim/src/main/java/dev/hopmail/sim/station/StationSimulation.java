@@ -51,6 +51,7 @@ public final class StationSimulation {
     private final SortedMap<Integer, Object> heard = new TreeMap<>();
     private boolean storm = true;
     private boolean moving;
+    private boolean emptied;
 
     public StationSimulation(long seed) {
         this.seed = seed;
@@ -80,6 +81,9 @@ public final class StationSimulation {
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         new DepotsAgree(cluster).start();
         RollingUpgrade upgrade = story == Story.ONE_HOST ? new RollingUpgrade(cluster, seed) : null;
+        if (story == Story.FAILING_DISK) {
+            cluster.hosts().forEach(SimHost::reportRelease);
+        }
         cluster.start();
         commission(cluster);
         if (upgrade != null) {
@@ -111,11 +115,12 @@ public final class StationSimulation {
         awaitMark();
         world.runFor(15 * World.SECOND);
         EventsOnce.checkNoneTwice(station.events, heard.values());
-        // Once one of two hosts has withheld equal events, their places within that tick are not certain.
+        // Once two hosts have lost their places in a tick, a gap may stand for any of its events.
         if (story == Story.STANDBY && station.hasCoarseClock()) {
             EventsOnce.checkTicks(station.events, heard.values(), station::tickOf);
+            EventsOnce.checkPlaces(station.events, heard.values(), _ -> true, false);
         } else {
-            EventsOnce.checkPlaces(station.events, heard.values(), this::mayBeLost, story == Story.FAILING_DISK);
+            EventsOnce.checkPlaces(station.events, heard.values(), this::mayBeLost, emptied);
         }
     }
 
@@ -133,8 +138,12 @@ public final class StationSimulation {
             station.buffers.add(new Station.Buffer(HOSTS.getLast()));
         }
         station.buffers.add(new Station.Buffer(HOSTS.getFirst()));
-        // An agent that has had no event yet hears nothing of a disk that is lost with its machine's memory.
-        awaitMark();
+        if (story == Story.FAILING_DISK) {
+            // A disk may be lost before the agent has had any event, but not before the roster has heard of it.
+            world.runFor(World.SECOND);
+        } else {
+            awaitMark();
+        }
     }
 
     private void order(SimCluster cluster, RosterRequest request) {
@@ -178,6 +187,7 @@ public final class StationSimulation {
             case 5 ->
                 restart(cluster, host.machine(), () -> {
                     world.reach("a spool was emptied");
+                    emptied = true;
                     host.spool().wipe();
                 });
             default -> failDisk(host.spool());

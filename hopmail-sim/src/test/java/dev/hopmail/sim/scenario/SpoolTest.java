@@ -15,6 +15,7 @@ import dev.hopmail.core.roster.state.RosterState;
 import dev.hopmail.sim.cluster.SimSpoolDisk;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -478,15 +479,118 @@ final class SpoolTest {
         assertThat(delivered()).containsExactly("on", "gap 0", "gap 0");
     }
 
-    @KnownIssue
+    @Test
     void aCopyWithoutATimeThatIsMinutesLateIsAGap() {
         Spool.Connection standby = standby().connection(0);
         connectAndSend("on");
         rig.runSeconds(310);
         send(standby, "on");
-        List<String> diary = delivered();
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsOnlyOnce("on"));
+        assertThat(delivered()).containsExactly("on", "gap 0", "gap 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, on", "true, gap 0"})
+    void aStandbyThatItsDeviceHasLeftIdleTakesOverUnlessItWasFrozenSince(boolean frozen, String due) {
+        Spool.Connection standby = standby().connection(0);
+        connectAndSend("on", "off");
+        for (int beat = 0; beat < 16; beat++) {
+            rig.runSeconds(20);
+            if (!frozen || beat == 0 || beat == 15) {
+                standby.stillUp();
+            }
+            rig.runSeconds(frozen ? 5 : 0);
+        }
+        send(standby, "on");
+
+        assertThat(delivered()).containsExactly("on", "off", "gap 0", due);
+    }
+
+    @Test
+    void aRepeatWithoutATimeIsKnownThoughItsNewSpoolBeganDuringACut() {
+        rig.runSeconds(1);
+        connectAndSend("on");
+        delivered();
+        Runnable mend = cut();
+        restart(rig.cluster.host(HOST)::loseDisk);
+        Spool.Connection connection = connectAndSend("on");
+        rig.runSeconds(20);
+        send(connection, "off");
+        mend.run();
+
+        assertThat(everything()).containsExactly("on", "gap 0", "gap 0", "off");
+    }
+
+    @Test
+    void aRepeatWithoutATimeIsKnownBehindALongInterrogation() {
+        rig.runSeconds(1);
+        connectAndSend("on");
+        delivered();
+        restart(rig.cluster.host(HOST)::loseDisk);
+        Spool.Connection connection = spool().connection(10);
+        rig.runSeconds(30);
+        send(connection, "on");
+
+        assertThat(everything()).containsExactly("on", "gap 0", "gap 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, on gap", "true, false, on@2 gap", "false, true, on on@2", "true, true, on@2 on"})
+    void aChangesSecondReportAfterARestartIsAGapUntilItsDeviceHasBeenHeard(
+            boolean timedFirst, boolean heard, String due) {
+        for (int life = 0; life < 2; life++) {
+            Spool.Connection connection = spool().connection(0);
+            if (heard) {
+                connection.stillUp();
+                rig.runSeconds(1);
+                connection.stillUp();
+            }
+            Instant time = timedFirst == (life == 0) ? Instant.ofEpochSecond(2) : null;
+            rig.await(connection.appendChange("a", time, at -> at == null ? "on" : "on@" + at.getEpochSecond()));
+            restart(false, () -> {});
+        }
+
+        assertThat(String.join(" ", delivered()).replace("gap 0", "gap")).isEqualTo(due);
+    }
+
+    @Test
+    void aTimedCopyIsAGapAfterItsSpoolWasLost() {
+        rig.runSeconds(1);
+        Instant changed = Instant.EPOCH.plus(rig.machine(HOST).micros(), ChronoUnit.MICROS);
+        connectAndSend("on");
+        delivered();
+        restart(rig.cluster.host(HOST)::loseDisk);
+        rig.await(spool().connection(0).append("a", changed, "on, with its time"));
+
+        assertThat(everything()).containsExactly("on", "gap 0", "gap 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lost@2, false", "lost@2, true", "lost, true"})
+    void anEventThatTheDiskRefusedNeverComesAfterALaterOne(String refused, boolean restarts) {
+        Spool.Connection connection = connectAndSend("x@1");
+        disk.full(true);
+        assertThatThrownBy(() -> send(connection, refused)).hasMessageContaining("the event is lost");
+        disk.full(false);
+        send(connection, "y@3");
+        if (restarts) {
+            restart(false, () -> {});
+        }
+        connectAndSend(refused, "y@3", "z@4");
+
+        assertThat(delivered().stream().filter(line -> !line.startsWith("gap"))).containsExactly("x@1", "y@3", "z@4");
+    }
+
+    @Test
+    void butItComesIfNoneHasPassedIt() {
+        Spool.Connection connection = connectAndSend("x@1");
+        disk.full(true);
+        assertThatThrownBy(() -> send(connection, "y@2", "z@3")).hasMessageContaining("the event is lost");
+        rig.runSeconds(1);
+        disk.full(false);
+        connectAndSend("y@2", "z@3");
+
+        assertThat(delivered().stream().filter(line -> !line.startsWith("gap"))).containsExactly("x@1", "y@2", "z@3");
     }
 
     @Test
@@ -601,22 +705,44 @@ final class SpoolTest {
         assertThat(everything()).containsExactly("on", "gap 0", "gap 0");
     }
 
-    @KnownIssue
-    void aLargeWindowOfRepeatsIsKnownAfterItsSpoolWasLost() {
-        for (int life = 0; life < 2; life++) {
-            rig.runSeconds(10);
-            Spool.Connection connection = spool().connection(3_000);
-            IntStream.range(0, 3_000)
-                    .mapToObj(n -> connection.append("a", Instant.ofEpochSecond(n + 1L), event(n)))
-                    .toList()
-                    .forEach(rig::await);
-            delivered();
-            restart(rig.cluster.host(HOST)::loseDisk);
-        }
-        List<String> got =
-                delivered().stream().filter(line -> line.startsWith("e")).toList();
+    private void sendWindow(Spool spool, int from, int to) {
+        Spool.Connection connection = spool.connection(3_000);
+        IntStream.range(from, to)
+                .mapToObj(n -> connection.append("a", Instant.ofEpochSecond(n + 1L), event(n)))
+                .toList()
+                .forEach(rig::await);
+    }
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(got).doesNotHaveDuplicates());
+    @ParameterizedTest
+    @ValueSource(strings = {"a new disk", "a new disk during a cut", "a spare, hours later"})
+    void aLargeWindowOfRepeatsIsKnownAfterItsSpoolWasLost(String where) {
+        rig.runSeconds(10);
+        sendWindow(spool(), 0, 3_000);
+        delivered();
+        if (where.contains("spare")) {
+            rig.machine(HOST).kill();
+            rig.runSeconds(3_700);
+            new RosterDesk(rig).ask(new RosterRequest.AssignDevices("host-2", List.of("rtu"), true));
+            sendWindow(Objects.requireNonNull(rig.inlets.get("host-2")).spool("rtu"), 0, 3_001);
+        } else {
+            Runnable mend = where.contains("cut") ? cut() : () -> {};
+            restart(rig.cluster.host(HOST)::loseDisk);
+            rig.runSeconds(10);
+            sendWindow(spool(), 0, 3_001);
+            mend.run();
+        }
+        rig.runSeconds(30);
+
+        assertThat(delivered().stream().filter(line -> line.startsWith("e"))).isEqualTo(events(0, 3_001));
+    }
+
+    @Test
+    void aClockThatIsSetBackLosesNothingAfterANewConnection() {
+        rig.runSeconds(10);
+        sendWindow(spool(), 0, 1_000);
+        connectAndSend("early@5");
+
+        assertThat(delivered()).hasSize(1_001).endsWith("early@5");
     }
 
     @Test

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class SpooledLetters {
     private static final String MOVED =
             "the device has gone to another host, and its last host's spool may have had more";
+    private static final String LACKING = "the host that brings the next event may lack some before it";
     private static final String REMOVED = "its host has been removed, and that host's spool may have had more";
 
     private final AgentRequest.Ingest ingest;
     private final @Nullable EventTail before;
     private @Nullable TailMatcher matcher;
     private @Nullable Feeder feeder;
+    private boolean gapDue;
 
     SpooledLetters(AgentRequest.Ingest ingest, @Nullable SourceMark mark) {
         this.ingest = ingest;
@@ -60,10 +62,11 @@ final class SpooledLetters {
                 && feeder.handsOverTo(host(), ingest.declaration().standby());
         feeder =
                 sighting == null ? fedFromHere() : fedFromHere().delivered(Math.min(sighting.takenMicros(), nowMicros));
-        if (!moved) {
+        if (!moved && !gapDue) {
             return null;
         }
-        Payload gap = gap(ingest.source(), MOVED);
+        gapDue = false;
+        Payload gap = gap(ingest.source(), moved ? MOVED : LACKING);
         return payload != null && payload.kind().equals(gap.kind()) ? null : gap;
     }
 
@@ -109,10 +112,15 @@ final class SpooledLetters {
         }
         Sighting sighting = letter.sighting();
         if (sighting == null) {
+            if (before != null || matcher != null) {
+                matcher().spoolHasGap();
+            }
             return letter.payload();
         }
-        return switch (matcher().judge(sighting, letter.micros(), nowMicros)) {
-            case NEW -> letter.payload();
+        TailMatcher.Verdict verdict = matcher().judge(sighting, letter.micros(), nowMicros);
+        gapDue = verdict == TailMatcher.Verdict.NEW_AFTER_GAP;
+        return switch (verdict) {
+            case NEW, NEW_AFTER_GAP -> letter.payload();
             case LEFT_OUT -> null;
             case DOUBTFUL -> gap(ingest.source(), TailMatcher.CAUSE);
         };
