@@ -55,7 +55,7 @@ It read no test that was only added, except `EventsOnce`. It ran the station's s
 
 ## What the stricter check finds
 
-The changes were read up to `403f1cab`. There, 798 of the station's first 800 seeds pass, and so do the 40 that `StationSeedsTest` runs. Both failures have a standby, and neither has been traced.
+The changes were read up to `403f1cab`. There, 798 of the station's first 800 seeds pass, and so do the 40 that `StationSeedsTest` runs. Both failures have a standby, and [have since been fixed](bugs/sources/standby-reorders-a-ticks-events.md).
 
 | Seed | What happens |
 |---|---|

@@ -37,6 +37,7 @@ That must not cost the first trip after every reconnection. A station hangs up i
 
 `iec104/Echoes` first took any timed report for the copy of any untimed change of that value. So after an open and a close by command, a trip was dropped.
 Now a report is left out in silence only if it says what the point's last change said, so the agent's picture stays right. The standard allows a delayed copy only of a spontaneous change whose type has no time. A report that may be such a copy is a gap, and any other is new.
+A restart forgets the first report, so the spool looks for a change's other form among the digests that earlier processes left. A gap for every timed event just after a start was rejected, since it would cost the first trip of each station that sends only one.
 A setting that says whether the station sends twice was rejected, since either default is wrong for some station.
 
 ## Across hosts
@@ -50,10 +51,15 @@ From level 9 the agent keeps the last 512 to 768 digests of each device, with ea
 | **Both match** | Chosen |
 
 A host can fall behind the tail. Its events are withheld, with a gap, if it took them before the dropped entries were taken, or if their times lie among those entries'. The first test alone failed in the simulator, where a station had kept events for a standby that was down.
-The second would silence a spare for good if its station's clock was set back. So it holds only for a host whose own times go on, or within an hour of another host's last event.
+The second would silence a spare for good if its station's clock was set back. So it holds only for a host whose own times go on, within an hour of another host's last call, or at a connection's start for times that another spool has brought.
+A connection's start is its first 10 s. It goes on for up to 5 minutes, until the device is idle or has sent as many events as it can repeat.
 
-Only one host at a time may bring events without a time. Another's become a gap if it took them within 5 s of the last, or in the first 10 s of a connection. A host that has lost its spool counts as another.
+Only one host at a time may bring events without a time. Another's become a gap if it took them within 5 s of the last, or at a connection's start. A host that has lost its spool counts as another.
 A standby can lag by `t1` and keep its connection. So the span is 5 minutes while it has brought fewer such events than the agent has had. A flat 5 minutes failed the test of a standby that is left alone.
+A backlog or a frozen host can lag by more. So the span has no end until the standby has seen its device idle, and again after 5 minutes with no sign of life. Counting alone would be sound too, but a standby that gets no copies would then turn years of events into gaps.
+
+Times do not order the events of one tick, and a match may be chance: of `x q y x`, one host brings `y x`, and the other's first `x` matches the second. So a host that skips an entry of the last tick, or lacks one, adds nothing more to that tick.
+A host's gap may reach the agent before another host's older events. It is then told again before that host's next event, unless the other has gone past that tick.
 
 An interrogated or cyclic value has no place in the tail. It becomes a gap if another host has brought what it took over 1 s later, and so does any event that the tail lacks. A paused host defeats that test of clocks. So a gap also follows if a host repeats an event that the agent had before that host's value.
 
@@ -63,18 +69,33 @@ One gap stands for several events only within one call. It first stood for a sec
 
 | Case | Result |
 |---|---|
-| A station repeats over 512 events to a host that has lost its spool, or to a spare over an hour later | They act twice |
-| A standby, a clock that ticks slower than contacts bounce, and a lost connection | Equal events of that tick may be left out or out of order, near a gap. Rarely one comes after a later tick's, which [the simulator shows](changed-tests-0.8.0.md#what-the-stricter-check-finds) |
-| A disk refuses an event, and the station repeats it | It may come after later events, followed by a gap |
-| A host restarts between a change and its timed copy | Both act |
-| A standby takes an event without a time over 5 minutes after the other host | It acts twice |
+| A disk refuses an event, the spool is then lost, and the station repeats it | It comes after later events, behind a gap. An event of low priority that was never sent looks the same, and must be delivered |
+| A change's second report goes to another spool, and is the one without a time, or the station's clock is over 5 s ahead | Both act. The agent keeps no digest that the two share. A new disk that has not heard of the cluster could store none either, since it writes level 8 |
+| A host restarts between a change and a copy that is over 15 s late | Both may act. The spool forgets events without a time that soon, or each reconnection would cost a trip |
+| A device returns to a host whose spool has older events, and the two hosts' clocks differ by more than the time between their events | The older events come after later ones, behind a gap. Two hosts that never spoke have only their clocks to order what they took, and to drop every backlog would lose a spare's |
 | A host with events in its spool stays away, and its standby goes on | The gap comes only when it returns or is removed |
 
 ## An agent's first news
 
-If a disk is replaced before an agent has had any event of a device, the agent hears of no gap. The new spool cannot tell that from its first start, and the agent has no mark.
-The only sound rule is a gap before every first event, which would change each agent's first message. It was not built. What was built is narrower: a loss is acknowledged only once a reboot could not hide it.
+A new spool cannot tell a first start from a loss, and an agent that has had no event of the device has no mark to compare with.
+
+| Option | Verdict |
+|---|---|
+| A gap before every first event | Sound, but each agent's first message would be a gap, even in a trial |
+| Acknowledge no first event until the cluster knows of its queue | A host that is cut off could take no event for a new agent |
+| The roster knows each spool's devices | A device that is added during a cut is missed |
+| The roster knows each disk, by a file on it | An image from before the first event has that file |
+| **The roster knows each host's first life of its spool** | Chosen. A life is a number in the machine's memory, beside the queues' notes (`source/SpoolLife`) |
+
+A queue's first notice bears the life. The depot's leader asks the roster, and the notice is held back only if that is the host's first life and the device has never left a host. The roster keeps just the first life, so it does not matter whether a later one has been reported yet.
+So after a host's first reboot, every agent's first event from it follows a gap. That cannot be narrowed, since [a reboot hides an image](spool.md#images-and-read-only-disks). Hosts that ran 0.7.0 count as rebooted.
+
+A mark from before level 9 names no host. After each removal the leader asks the roster whether such a mark's device has lost its host, and only then gives a gap.
+The devices that have left a host were first a set of names. `UncountedMemoryTest` failed, since it grew for ever. It is now a filter of 32 KiB, which took 1.9% of other names for its own in a model with 10,000.
+
+Two cases stay silent, since no machine that runs knows of the loss. A host may lose its disk before it has ever reached the roster, and its next start is then the same as a first. Or the device may never speak again, and nothing names its agent.
+A device that only grants or a trial's hosts name is not in the register, so a removal of its host is missed too until its agent has had an event.
 
 ## How it is checked
 
-`hopmail sim --stations` has a station that bounces and repeats, with failing disks, a standby or a spare. Each seed checks that every event acts once and in order, or that a gap stands in its very place. With sound disks a gap excuses only an event that has an equal.
+`hopmail sim --stations` has a station that bounces and repeats, with failing disks, a standby or a spare. Each seed checks that every event acts once and in order, or that a gap stands in its very place. With sound disks a gap excuses only an event that has an equal, unless a standby meets a coarse clock.

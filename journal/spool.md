@@ -46,4 +46,4 @@ Nor can the cluster. Let a host be cut off and stop. In one run it stays off for
 So each reboot now gives a gap. It raises no alert, or a power cut would raise one for every device, and operators would learn to ignore them. The price is that an image and a reboot are reported only to the agent.
 A note costs one small write and a rename in `/dev/shm` for each sync.
 
-A queue that is on neither the disk nor the note is new, as far as its host can know. Its first notice is delivered only to an agent that has had that source, or every agent's first message would be a gap.
+A queue that is on neither the disk nor the note is new, as far as its host can know. Its first notice is delivered to an agent that has had that source, and to any other [unless the roster vouches for the spool](repeats.md#an-agents-first-news).

@@ -40,6 +40,5 @@ Most of the other older scripts have not run. Each fix's author ran its control,
 - Just after a failover, `servers remove` said that no server could take over, though three ran at that site.
 - If a dead host's spool holds events while its standby goes on, the gap comes only when that host returns or is removed.
 - A lane whose opening was denied opens all the same, if the right is granted before a server's copy of the request arrives.
-- Seeds 398 and 648 of `hopmail sim --stations` fail, both with a standby. Neither was traced.
 - The control of `restore-onto-new-machines` fails, on 0.7.0 too: a group of the old cluster ends with no leader.
 - The control of `boot-inherits-another-sources-mark` once failed to save its first records, on a machine with eight times too much work. Its logs were not kept.

@@ -42,6 +42,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A replay of Kafka made dead letters if its timestamps were out of order](unordered-timestamps-make-dead-letters.md)
 - [A replay told of only the last 16 jumps](replay-forgets-all-but-16-jumps.md)
 - [A report that could not be read was dropped with no gap](short-time-tag-drops-trip-with-no-gap.md)
+- [A restart between a change's two reports doubled it](restart-between-two-copies-doubles-a-change.md)
 - [A restarted MQTT bridge listed delivered messages as dead letters](restarted-mqtt-bridge-lists-delivered-messages.md)
 - [A restarted counter's messages left no dead letter if they had waited on disk](restarted-counter-on-disk-leaves-no-dead-letter.md)
 - [A restarted device's event passed its earlier one](restarted-device-passes-its-waiting-events.md)
@@ -60,6 +61,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A source's new name passed its old name's spilled records](new-source-passes-spilled-old-one.md)
 - [A source's old time lowered a hopping agent's cap](old-source-time-lowers-the-cap.md)
 - [A spare host doubled spooled events](spare-host-doubles-spooled-events.md)
+- [A standby brought events out of order](standby-reorders-a-ticks-events.md)
 - [A standby doubled every spooled event](standby-doubles-every-spooled-event.md)
 - [A standby hid the loss of a host's events](standby-hides-a-lost-hosts-events.md)
 - [A station of an unknown host was never dialled](station-of-unknown-host-is-never-dialled.md)
@@ -68,15 +70,18 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A trip was dropped as the copy of an earlier change](trip-passes-for-a-commands-copy.md)
 - [A whole replay in one HTTP request was too old](http-replay-in-one-request-is-too-old.md)
 - [A wide spool ended its host](wide-spool-ends-its-host.md)
+- [An IEC 104 read gave an old event](read-gives-a-buffered-event.md)
 - [An MQTT bridge did not notice that a file of waiting messages was gone](missing-waiting-file-is-no-gap.md)
 - [An MQTT bridge exited if its first backlog had to wait](mqtt-bridge-exits-if-its-backlog-waits.md)
 - [An MQTT bridge of 0.5.0 passes messages that wait on disk](old-bridge-passes-waiting-files.md)
 - [An MQTT bridge that leaves 0.5.0 after finalising reports a gap](bridge-upgraded-after-finalising-reports-a-gap.md)
 - [An MQTT bridge that went back to 0.5.0 lost what waited on its disk](bridge-that-goes-back-strands-messages.md)
 - [An agent that took no mail stopped a bridge](stuck-agent-stops-the-bridge.md)
+- [An agent's first events were lost with no gap](first-event-is-lost-with-its-disk.md)
 - [An alarm ahead of the repeats doubled them](urgent-event-doubles-the-repeats.md)
 - [An equal event was dropped after 256 others](equal-event-is-dropped-after-256-others.md)
 - [An event that could not be compared acted twice](returning-host-doubles-its-last-events.md)
+- [An event that the disk had refused came after later ones](refused-event-comes-after-later-ones.md)
 - [An event that two hosts reported acted twice](event-from-two-hosts-acts-twice.md)
 - [An interrogation hid a repeat from a restart](interrogation-hides-a-repeat-from-a-restart.md)
 - [An invalid record let the next pass an unsettled one](invalid-record-lets-later-one-pass.md)
@@ -99,6 +104,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [Half-written events acted twice](half-written-events-act-twice.md)
 - [Large records on a bridge's disk still stopped their Kafka partition](large-records-on-disk-stop-their-partition.md)
 - [Large spooled events filled a thin line](large-spooled-events-fill-thin-line.md)
+- [Late copies without a time acted twice](late-untimed-copies-act-twice.md)
 - [Many partitions exhausted the Kafka bridge](many-partitions-exhaust-the-bridge.md)
 - [Many stuck agents exhausted a bridge's heap](many-stuck-agents-end-the-bridge.md)
 - [Messages behind a waiting one ended the MQTT bridge](messages-behind-a-waiting-one-end-the-bridge.md)
@@ -115,6 +121,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [One odd property stopped the MQTT bridge](one-mqtt-property-stops-the-bridge.md)
 - [One silent Kafka broker of three stopped a bridge](frozen-first-broker-stops-the-bridge.md)
 - [One stalled depot stopped a bridge's mail for all others](stalled-depot-stops-the-bridge.md)
+- [Over 512 repeats acted twice after a spool was lost](large-window-doubles-after-a-lost-spool.md)
 - [Overlapping filters doubled MQTT messages](overlapping-topics-double-mqtt-messages.md)
 - [Records that reached no leader raised no alert](cut-off-source-raises-no-alert.md)
 - [Removing a host dropped the events in its spool](removed-host-drops-spooled-events.md)

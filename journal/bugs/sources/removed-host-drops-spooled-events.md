@@ -12,4 +12,4 @@
 
 **Cost.** Fields of level 9 in beats and in each spool's mark. A host whose spool is stuck must be stopped before it is removed. Each removal gives a gap, even if nothing was lost.
 
-**What is left.** An agent that has had no event from that host since finalising hears nothing, since nobody knows that the spool had any for it.
+**What is left.** An agent that has never had an event of the device [hears of it with the first](first-event-is-lost-with-its-disk.md).
