@@ -31,7 +31,6 @@ Most of the other older scripts have not run. Each fix's author ran its control,
 
 ## Leads that nobody has followed
 
-- A foreign consumer's commit in a bridge's group passes for an operator's, so records would be skipped with no gap (`KafkaStart`).
 - With `--at-least-once`, a grant only to send and a clock that is set back, a bridge may spin. A topic that becomes compacted is not checked until the next session.
 - An MQTT bridge that its broker refuses leaves a note of its use.
 - Four or more dead Modbus units may starve a neighbour (`ModbusLine`).

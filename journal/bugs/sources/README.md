@@ -91,6 +91,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [An overlapping restart stranded the messages on an MQTT bridge's disk](overlapping-restart-strands-waiting-messages.md)
 - [An undeclared source got `duplicate` on a guess](undeclared-source-gets-a-guess.md)
 - [An upgrade of Kafka doubled every record](kafka-upgrade-doubles-every-record.md)
+- [Another consumer's commit skipped Kafka records](foreign-commit-skips-kafka-records.md)
 - [Bridges and connectors passed over records in silence](bridges-pass-records-in-silence.md)
 - [Calls to a retired agent with many sources stalled its home](retired-collector-stalls-its-home.md)
 - [Compacted records were lost with no gap](compacted-records-are-lost-with-no-gap.md)

@@ -40,7 +40,7 @@ record KafkaBookmark(
             Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d{1,18}))?(?:,reused=\\d+-\\d+)?"
                     + " (?<predates>0)?(?<era>\\d{1,18})(?: (?<epoch>\\d{1,9}))?");
 
-    /** Empty if an operator has set it. */
+    /** Empty if an operator or another consumer has set it. */
     static Optional<KafkaBookmark> of(OffsetAndMetadata stored) {
         Matcher note = NOTE.matcher(stored.metadata());
         boolean owned = note.matches();

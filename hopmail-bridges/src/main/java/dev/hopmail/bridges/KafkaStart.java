@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -49,8 +50,14 @@ final class KafkaStart {
         if (stored == null) {
             return at(fromOldest("and the group has no offset, so they may never have been read"), false);
         }
-        KafkaBookmark mark = KafkaBookmark.of(stored)
-                .orElseGet(() -> bookmark(new OffsetAndMetadata(stored.offset()), KafkaBookmark.NEVER, false));
+        Optional<KafkaBookmark> noted = KafkaBookmark.of(stored);
+        // An operator's offset and another consumer's look the same.
+        if (noted.isEmpty() && rewindTo == KafkaBookmark.NEVER && stored.offset() > 0) {
+            gap("no bridge committed the group's offset " + stored.offset()
+                    + ", so records before it may never have been delivered");
+        }
+        KafkaBookmark mark =
+                noted.orElseGet(() -> bookmark(new OffsetAndMetadata(stored.offset()), KafkaBookmark.NEVER, false));
         // An upgrade of Kafka has given the topic its id.
         boolean gainedId = mark.topicId().equals(Uuid.ZERO_UUID.toString());
         boolean predatesId = gainedId || mark.predatesId();

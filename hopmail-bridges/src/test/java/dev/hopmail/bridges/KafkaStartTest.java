@@ -89,6 +89,16 @@ class KafkaStartTest {
     }
 
     @Test
+    void anOffsetThatNoBridgeHasCommittedIsAGapOnce() throws IOException {
+        assertThat(start(0, "", Instant.EPOCH).place().offset()).isZero();
+        assertThat(deadLetters).isEmptyFile();
+        KafkaBookmark foreign = start(0, "", null);
+        assertThat(start(0, foreign.stored().metadata(), null).place().offset()).isEqualTo(100);
+
+        assertThat(deadLetters).content().containsOnlyOnce("no bridge committed the group's offset 100");
+    }
+
+    @Test
     void theClientCanReadAnOAuthToken() {
         assertThat(OAuthBearerUnsecuredJws.toMap("eyJzdWIiOiJzY2FkYSJ9")).containsEntry("sub", "scada");
     }
