@@ -122,7 +122,8 @@ public final class Gathering {
         if (scale.times() >= 1) {
             return 1;
         }
-        double needed = uplinks.costAt(uplinks.unshortenedNanos) + trunks.costAt(trunks.unshortenedNanos);
+        double needed =
+                uplinks.costAt((double) uplinks.unshortenedNanos) + trunks.costAt((double) trunks.unshortenedNanos);
         double spent = uplinks.costAt(uplinks.meanGivenNanos) + trunks.costAt(trunks.meanGivenNanos);
         return spent > needed ? needed / spent : 1;
     }
