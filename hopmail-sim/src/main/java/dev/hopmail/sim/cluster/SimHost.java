@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A host: the production node, with handlers that run as simulated threads. */
@@ -45,6 +46,9 @@ public final class SimHost {
 
     private final List<String> confirmed = new ArrayList<>();
     private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
+    /** On its disk, as a real host has them: its seeds, and each server that its depot has had since. */
+    private final CopyOnWriteArrayList<String> knownServers = new CopyOnWriteArrayList<>();
+
     private ByteBuffer box = ByteBuffer.allocate(0);
     private List<HostFrame.Crashed> lastCrash = List.of();
     private Era era = Era.NONE;
@@ -220,10 +224,11 @@ public final class SimHost {
     private void begin(SimProcess process, List<Long> ended, CommandStore store, SpoolDisk folder) {
         SimNode node = process.newNode(Link.SUPERVISOR);
         box = ByteBuffer.allocate(BOX_BYTES);
+        knownServers.addAllAbsent(cluster.seeds());
         host = new Host(
                 node,
                 machine.name(),
-                cluster.seeds(),
+                knownServers,
                 new Types(),
                 software.connectors().apply(process),
                 new Threads(process),
@@ -237,6 +242,7 @@ public final class SimHost {
         lastCrash = List.of();
         boots.add(host.boot());
         node.run(host);
+        host.onDistrict(district -> district.members().forEach(server -> knownServers.addIfAbsent(server.address())));
         if (metered) {
             host.meter();
         }

@@ -61,6 +61,19 @@ class MembershipScenariosTest {
         assertThat(longest.get()).as("the longest wait for a reply").isLessThan(World.SECOND);
     }
 
+    @Test
+    void aHostFindsItsDepotAfterEverySeedHasBeenReplaced() {
+        for (SimServer founder : rig.cluster.servers()) {
+            rig.cluster.administrator().replace(founder, () -> {});
+            rig.until(rig.cluster.administrator()::idle);
+        }
+        SimMachine machine = rig.cluster.host("host-1").machine();
+        machine.kill();
+        rig.cluster.restart(machine);
+        rig.runSeconds(3);
+        assertThat(rig.cluster.host("host-1").ready()).isTrue();
+    }
+
     /** A member that has left takes its counters along, so this looks at what leaders announce. */
     @Test
     void hostsStayWithALeaderWhoseServerIsLeavingUntilAnotherLeads() {
