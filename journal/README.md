@@ -103,6 +103,9 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [0.7.0 beside earlier releases](figures-0.7.0.md) |
 | | [The grid on 0.7.0](grid-0.7.0.md) |
 | | [Address books](address-books.md) |
+| | [Sweeps by the address book](sweeps-by-address.md) |
+| | [Hops into a region that has gone silent](silent-regions.md) |
+| | [A rescue that moves no state: a design](rescue-without-a-parcel.md) |
 | | [Relays between leaders](relays.md) |
 | | [Where the grid's time goes](where-time-goes.md) |
 | | [The worst week, on 100 servers](worst-week.md) |
