@@ -497,6 +497,14 @@ final class DepotLinks {
         }
     }
 
+    /** Called at each beat too. {@code spaced} says whether its packets are frequent, and wait for gaps. */
+    void offerGap(boolean spaced) {
+        gapOffer.beat(env.nanos());
+        if (spaced && !metered && uplink != null) {
+            gapOffer.tell(uplink, 1_000 * clock.quickestRoundTripMicros());
+        }
+    }
+
     /** Whether nothing is under way that its depot follows by its beats. */
     private boolean mayKeepQuiet() {
         return metered && !codePending && lastHeldMicros == 0 && district != null && district.former() == null;
@@ -513,10 +521,6 @@ final class DepotLinks {
         borrowClocksIfUnchecked();
         boolean wantsTime = clock.wantsTime(metered);
         Line leader = answeringLeader();
-        gapOffer.beat(env.nanos());
-        if (busy && !metered && leader != null && leader.link != null) {
-            gapOffer.tell(leader.link, 1_000 * clock.quickestRoundTripMicros());
-        }
         for (Line line : lines) {
             if (line.putOff && leader == null) {
                 dial(line);

@@ -208,6 +208,7 @@ public final class Host implements Node {
                     heardUplink = false;
                     turnsLastBeat = turnsThisBeat;
                     turnsThisBeat = 0;
+                    depotLinks.offerGap(inSession && gatherNanos > 0 && turnsLastBeat > SOME_TURNS_A_BEAT);
                     depotLinks.beat(
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0,
                             turnsLastBeat > SOME_TURNS_A_BEAT,
