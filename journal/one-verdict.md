@@ -36,6 +36,14 @@ But an attempt can then wait for many seconds in a connector's queue, and only a
 So many agents get no more from a device than one does. Each attempt is followed by two commits and a round trip to the host, which took 7 to 11 ms here. That costs a serial device a sixth of its rate.
 A gateway that works in parallel loses most, and should be given a device's name for each thing that it operates.
 
+The bench pays this too, since all its agents command one shared device. In a fleet's run of `worst-week.toml` its commands' p99 was 29.5 s, beside 15.7 s for all messages. Each district sent 7 commands a second, and an attempt takes two commits of about 25 ms.
+So the likely cause is a line that is half full, and drains a fault's backlog slowly. `experiments/commands/one-breaker.toml` shows that on three cores, in two runs of each kind. No fleet has tried the second row.
+
+| The device's name | p99 of messages, s | p99 of commands, s |
+|---|---|---|
+| One for all agents, as the bench has it | 12.3, 13.2 | 15.5, 17.7 |
+| One for each agent | 13.9, 12.2 | 14.2, 12.6 |
+
 An attempt that never ends now holds up other agents too, until their deadlines. Their outcomes name its agent. One whose host is down [is given up](bugs/commands/parked-attempt-blocks-shared-device.md).
 
 ## An old command needs the roster's word
