@@ -49,6 +49,9 @@ public enum Feature {
 
     /** A depot grants no hops at all while most of its hosts are silent. */
     SILENT_DISTRICTS(9),
+    /** A depot's leader tells the roster how long its work waits. */
+    REPORTED_WAITS(9),
+
     /** Long lists travel as changes and in pages. */
     BOUNDED_LISTS(9);
 

@@ -62,7 +62,7 @@ public sealed interface DistrictFrame extends Frame {
      * @param busy the percentage of the time for which it worked
      * @param behind its hosts hold their timers back
      * @param hosts the weight of each one's turns, if it was in session throughout
-     * @param lateMillis how long its hosts' timers wait on average, or its own work if that is longer. At least 1
+     * @param lateMillis how long its hosts' timers wait on average, or its own work if that is longer. It is 0 only before level 9
      */
     @Tag(196)
     record Work(

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.host;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -87,7 +88,7 @@ public final class WorkReports {
                 .mapToLong(session -> session.uplink == null ? 0 : session.uplink.timersHeldMicros)
                 .average()
                 .orElse(0);
-        return 1 + (long) Math.max(ownMicros, heldMicros) / 1_000;
+        return context.env().levels().has(Feature.REPORTED_WAITS) ? 1 + (long) Math.max(ownMicros, heldMicros) / 1_000 : 0;
     }
 
     private Map<String, Long> readHosts(long elapsedNanos) {
