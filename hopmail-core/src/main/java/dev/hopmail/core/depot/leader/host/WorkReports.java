@@ -88,7 +88,9 @@ public final class WorkReports {
                 .mapToLong(session -> session.uplink == null ? 0 : session.uplink.timersHeldMicros)
                 .average()
                 .orElse(0);
-        return context.env().levels().has(Feature.REPORTED_WAITS) ? 1 + (long) Math.max(ownMicros, heldMicros) / 1_000 : 0;
+        return context.env().levels().has(Feature.REPORTED_WAITS)
+                ? 1 + (long) Math.max(ownMicros, heldMicros) / 1_000
+                : 0;
     }
 
     private Map<String, Long> readHosts(long elapsedNanos) {
