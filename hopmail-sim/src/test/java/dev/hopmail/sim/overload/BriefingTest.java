@@ -132,6 +132,20 @@ final class BriefingTest {
         assertThat(cost.late()).isZero();
     }
 
+    @Test
+    void aLeadThatHasStrayedToAnotherDepotsServerSoonGoesBack() {
+        SimServer first = grid.leader(depot);
+        SimServer busy = grid.member(depot, 2);
+        assertThat(grid.fleet.depotsLed()).containsKey(busy);
+
+        grid.handOverUnasked(depot, 2);
+        grid.fleet.world.runFor(500 * World.MILLI);
+        assertThat(grid.leader(depot)).isSameAs(busy);
+
+        grid.runFor(2);
+        assertThat(grid.leader(depot)).isSameAs(first);
+    }
+
     /** As after elections, the map is no guide and nobody has been briefed. */
     @Test
     void aLeaderThatGuessesWrongIsToldWhoLeads() {
