@@ -45,6 +45,9 @@ final class Handover {
     private final BooleanSupplier fit;
     private final Pace pace;
     private final long beganAt;
+    /** As the map had it when this began. */
+    private final String first;
+
     private Phase phase = Phase.BRIEFING;
     private long phaseEnd;
 
@@ -65,7 +68,19 @@ final class Handover {
         this.fit = fit;
         this.pace = pace;
         this.beganAt = context.env().nanos();
+        this.first = firstMember();
         enter(Phase.BRIEFING, pace.briefingNanos);
+    }
+
+    private String firstMember() {
+        return context.topology().members(context.group()).getFirst();
+    }
+
+    /** Whether the roster has chosen yet another member meanwhile. */
+    private boolean overruled() {
+        return pace == Pace.PLANNED
+                && !firstMember().equals(first)
+                && !firstMember().equals(successor);
     }
 
     private void enter(Phase next, long nanos) {
@@ -79,7 +94,9 @@ final class Handover {
 
     /** False once it has been given up, and the service carries on. */
     boolean tick() {
-        if (context.env().nanos() - phaseEnd >= 0) {
+        if (preparing() && overruled()) {
+            phase = Phase.GIVEN_UP;
+        } else if (context.env().nanos() - phaseEnd >= 0) {
             endPhase();
         }
         if (preparing() && briefer.getsAnswers()) {

@@ -256,6 +256,7 @@ final class LeaderTransfer {
 
     private Tenure.Wait waitFor(String member) {
         if (large()
+                && member.equals(members().getFirst())
                 && (context.env().warmingUp()
                         || (isFirstOfAnotherDepot(context.server()) && !tenure.warmingUp(member)))) {
             return Tenure.Wait.SHORT;

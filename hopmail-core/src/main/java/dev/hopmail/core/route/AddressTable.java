@@ -83,8 +83,8 @@ public final class AddressTable {
     }
 
     private static byte[] take(ByteBuffer piece) {
-        byte[] bytes = Arrays.copyOf(piece.array(), piece.position());
-        piece.clear();
+        byte[] bytes = new byte[piece.position()];
+        piece.flip().get(bytes).clear();
         return bytes;
     }
 

@@ -76,6 +76,19 @@ final class BriefingTest {
     }
 
     @Test
+    void aHandoverThatStillWaitsGivesWayToTheRostersNextChoice() {
+        SimServer heir = grid.member(depot, 1);
+        SimServer newcomer = grid.bringIn(depot);
+        newcomer.machine().withhold(60);
+        grid.runFor(1);
+
+        Cost cost = grid.cost(depot, 1, () -> grid.promote(depot, 1));
+
+        assertThat(grid.leader(depot)).isSameAs(heir);
+        assertThat(cost.toLead()).isLessThan(500);
+    }
+
+    @Test
     void onAThinLineItIsCutShortAndHoldsNoMailUp() {
         network.bandwidth(List.of(grid.leader(depot).machine()), 10_000_000);
 

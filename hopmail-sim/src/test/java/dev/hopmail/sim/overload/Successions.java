@@ -6,8 +6,10 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.sim.cluster.SimServer;
@@ -62,7 +64,11 @@ final class Successions implements Observer {
                 new Capacity(10 * World.MICRO, 5),
                 SimServer.AMPLE_MEMORY,
                 Tuning.DEFAULT.withRouting(2, 0, 0),
-                cluster -> cluster.observe(this));
+                cluster -> {
+                    cluster.observe(this);
+                    // With no measurements, the planner neither adds to a test's orders nor undoes them.
+                    cluster.network().tap((_, _, frame, _) -> !(frame instanceof RosterFrame.Vitals));
+                });
         talkers = fleet.team("talk", 3 * hosts, fleet.hosts)
                 .rate(0, 0.9 * perSecond)
                 .rate(seconds, 0);
@@ -201,7 +207,8 @@ final class Successions implements Observer {
             fleet.world.runFor(World.MILLI);
         }
         long toLead = fleet.now() - began;
-        long pages = pages(depot);
+        Member<?> successor = fleet.cluster.leader(depot).orElseThrow().member();
+        long pages = pages(successor);
         runFor(seconds + 1);
         return new Cost(
                 toLead / World.MILLI,
@@ -210,7 +217,7 @@ final class Successions implements Observer {
                 (long) fleet.traffic.worst(talkers, from, from + seconds),
                 worstCallNanos / World.MILLI,
                 homeLookups() - lookups,
-                pages(depot) - pages,
+                pages(successor) - pages,
                 briefedBytes >> 10);
     }
 
@@ -218,7 +225,7 @@ final class Successions implements Observer {
         return fleet.count(Counter.HOME_LOOKUPS);
     }
 
-    private long pages(int depot) {
-        return fleet.cluster.leader(depot).orElseThrow().member().counters().get(Counter.ADDRESS_PAGES.name());
+    private static long pages(Member<?> member) {
+        return member.counters().get(Counter.ADDRESS_PAGES.name());
     }
 }
