@@ -18,11 +18,11 @@ The leader first sends its table of leaders, and the successor opens a link to e
 The window starts at one piece, and doubles for as long as answers take under 20 ms more than the quickest did. It never shrinks, since a starved leader's own delays would look like a queue.
 
 Hosts are stopped upon an answer that says that the successor has its links and hears as many hosts, and only if its last report shows no more than a quarter of its time withheld, or no more than the leader's.
-After 800 ms the rest is left out. Below level 9 there are no answers, and only the link's backlog paces the hints.
+After 800 ms the rest is left out. A handover that still waits is dropped if the roster chooses another member. Below level 9 there are no answers, and only the link's backlog paces the hints.
 
 ## The numbers
 
-`SuccessionFiguresTest` has 30 servers, 180 hosts and 4,500 messages a second. Round trips are 2.5 ms, and one packet in a hundred is up to 30 ms late. The old leader has 6 MB of hints, but a book of only 9,000 agents.
+`SuccessionFiguresTest` has 30 servers, 180 hosts and 4,500 messages a second. Round trips are 2.5 ms, and one packet in a hundred is up to 30 ms late. The old leader is given 6 MB of hints, but a book of only 9,000 agents.
 Each cell has one to three changes of leader, and counts the 4 s from the order. Late means over 100 ms. With no change the longest gap was 23 ms, and the worst message took 39.
 
 | Before → after | Order to lead, ms | Longest gap in commits, ms | Late messages | Lookups at homes |
@@ -35,6 +35,8 @@ Each cell has one to three changes of leader, and counts the 4 s from the order.
 | From one with 20 Mbit/s | 2,961 → 954 | 105 → 28 | 15 → 0 | 65 → 45 |
 | After a kill | 18 to 25 → 19 to 33 | 25 to 31 → 30 to 51 | 0 → 0 | 156 to 263 → 167 to 212 |
 
+Once sweeps went by the address book too, a planned handover cost at most 4 lookups, and a kill 67 to 106. The other columns were much the same.
+
 Each part was then taken out again. Some runs took out two that show in different columns. `BriefingTest` fails without each of the first six.
 
 | Without | What it costs |
@@ -45,7 +47,7 @@ Each part was then taken out again. Some runs took out two that show in differen
 | The address book | 20 pages fetched, and about twice the lookups |
 | Followers that name their leader | Rarely anything. One kill in three then had 4 late messages, and a story with stale guesses has 3 |
 | The table of leaders, and early links | Nothing in these runs, since a free server is some depot's heir and has its links already. A new server whose handshakes take 150 ms has 3 late messages |
-| Hints, which are three fifths of a full briefing | Three to six times the lookups, since only lone letters go by the book. So they stay |
+| Hints, which are three fifths of a full briefing | Three to six times the lookups, while only lone letters went by the book. They stay, and were not weighed again after sweeps began to |
 
 The simulator charges for bytes, and not for tables. On one core, a book of a million agents is 4 MB, and took 27 ms to send and 44 to merge, or 97 and 52 the first time. The hints took 15 and 30.
 The longest step was the successor's growing of its hints, at 11 to 14 ms, apart from one of 28 ms in the sender's first use of the code.
