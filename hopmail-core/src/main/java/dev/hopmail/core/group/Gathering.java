@@ -23,17 +23,14 @@ public final class Gathering {
     private static final long LEAST_GAP_NANOS = 2_000_000;
 
     private static final double MOST_STRETCH = 3;
-    /** What a packet costs a leader's thread, in frames. */
-    private static final double PACKET_FRAMES = 2;
+    /** A leader's load rises as this power of how much shorter its gaps are: by a third when they are halved. */
+    private static final double LOAD_POWER = 0.4;
 
     /** Links of one kind. */
     private final class Links {
         private final long mostNanos;
-        private int count;
         private long frames;
-        private long givenNanos;
         private double framesPerSecond;
-        private double meanGivenNanos;
         private double stretched = 1;
         private long gapNanos;
         private long unshortenedNanos;
@@ -45,15 +42,13 @@ public final class Gathering {
         long give(long nanos) {
             frames++;
             givenNanos += nanos;
+            unshortenedGivenNanos += unshortenedNanos;
             return nanos;
         }
 
         void review(int links, long elapsedNanos) {
-            count = links;
             framesPerSecond += (frames * 1e9 / elapsedNanos - framesPerSecond) / 2;
-            meanGivenNanos = (double) givenNanos / Math.max(1, frames);
             frames = 0;
-            givenNanos = 0;
             double nanosForEachPacket = 1e9 / tuning.gatherPackets();
             // A few busy links already have full packets, so longer gaps would save them nothing.
             boolean many = links * nanosForEachPacket > mostNanos;
@@ -67,11 +62,6 @@ public final class Gathering {
         private static long worthwhile(double gap) {
             return gap < LEAST_GAP_NANOS ? 0 : (long) gap;
         }
-
-        /** In frames a second. */
-        double costAt(double gap) {
-            return framesPerSecond * (1 + PACKET_FRAMES / (1 + gap / 1e9 * framesPerSecond / Math.max(1, count)));
-        }
     }
 
     private final Tuning tuning;
@@ -80,6 +70,10 @@ public final class Gathering {
     private final Links trunks;
     private long reviewedAt;
     private long busyNanosThen;
+    // Sums over the frames since the last review.
+    private long givenNanos;
+    private long unshortenedGivenNanos;
+    private double neededShare = 1;
 
     public Gathering(Tuning tuning, long now) {
         this.tuning = tuning;
@@ -119,13 +113,7 @@ public final class Gathering {
 
     /** About how much of the leader's work it would still have if it shortened no gap. The rest is spare time. */
     public double neededShare() {
-        if (scale.times() >= 1) {
-            return 1;
-        }
-        double needed =
-                uplinks.costAt((double) uplinks.unshortenedNanos) + trunks.costAt((double) trunks.unshortenedNanos);
-        double spent = uplinks.costAt(uplinks.meanGivenNanos) + trunks.costAt(trunks.meanGivenNanos);
-        return spent > needed ? needed / spent : 1;
+        return neededShare;
     }
 
     boolean reviewDue(long now) {
@@ -136,6 +124,10 @@ public final class Gathering {
     void review(long now, long busyNanos, boolean strained, int hosts, int groups) {
         double busy = strained ? 1 : (double) (busyNanos - busyNanosThen) / (now - reviewedAt);
         busyNanosThen = busyNanos;
+        double shortened = (givenNanos + 1.0) / (unshortenedGivenNanos + 1.0);
+        neededShare = Math.pow(Math.min(1, Math.max(scale.times(), shortened)), LOAD_POWER);
+        givenNanos = 0;
+        unshortenedGivenNanos = 0;
         // Time that was spare without gaps says nothing of a load that needs them, as after an election or in a surge.
         boolean gaps = uplinks.unshortenedNanos > 0 || trunks.unshortenedNanos > 0;
         scale.review(

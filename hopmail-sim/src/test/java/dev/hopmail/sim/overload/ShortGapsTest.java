@@ -91,16 +91,18 @@ final class ShortGapsTest {
         }
     }
 
-    @Test
-    void spareTimeShortensWaitsAndIsNotReportedAsLoad() {
-        Run usual = new Run(OFF).costing(100);
-        Run brisk = new Run(ON).costing(100);
+    /** The first leader can afford the shortest gaps, and the second settles halfway. */
+    @ParameterizedTest
+    @CsvSource({"70, 0.55", "100, 0.75"})
+    void spareTimeShortensWaitsAndIsNotReportedAsLoad(int cost, double share) {
+        Run usual = new Run(OFF).costing(cost);
+        Run brisk = new Run(ON).costing(cost);
         usual.fleet.runTo(13);
         brisk.fleet.runTo(10);
         LongSummaryStatistics gaps = brisk.gapsUntil(13);
 
-        assertThat(brisk.median(10, 12)).isLessThan(0.7 * usual.median(10, 12));
-        assertThat(brisk.reportedBusy).isCloseTo(usual.reportedBusy, within(8));
+        assertThat(brisk.median(10, 12)).isLessThan(share * usual.median(10, 12));
+        assertThat(brisk.reportedBusy).isCloseTo(usual.reportedBusy, within(6));
         assertThat(gaps.getMax()).isLessThan(gaps.getMin() * 3 / 2);
     }
 
