@@ -18,12 +18,12 @@ The leader first sends its table of leaders, and the successor opens a link to e
 The window starts at one piece, and doubles for as long as answers take under 20 ms more than the quickest did. It never shrinks, since a starved leader's own delays would look like a queue.
 
 Hosts are stopped upon an answer that says that the successor has its links and hears as many hosts, and only if its last report shows no more than a quarter of its time withheld, or no more than the leader's.
-After 800 ms the rest is left out. A handover that still waits is dropped if the roster chooses another member. Below level 9 there are no answers, and only the link's backlog paces the hints.
+After 600 ms the rest is left out. A handover that still waits is dropped if the roster chooses another member. Below level 9 there are no answers, and only the link's backlog paces the hints.
 
 ## The numbers
 
 `SuccessionFiguresTest` has 30 servers, 180 hosts and 4,500 messages a second. Round trips are 2.5 ms, and one packet in a hundred is up to 30 ms late. The old leader is given 6 MB of hints, but a book of only 9,000 agents.
-Each cell has one to three changes of leader, and counts the 4 s from the order. Late means over 100 ms. With no change the longest gap was 23 ms, and the worst message took 39.
+Each cell has one to three changes of leader, and counts the 4 s from the order. A briefing could then take 800 ms. Late means over 100 ms. With no change the longest gap was 23 ms, and the worst message took 39.
 
 | Before → after | Order to lead, ms | Longest gap in commits, ms | Late messages | Lookups at homes |
 |---|---|---|---|---|
@@ -61,6 +61,13 @@ The longest step was the successor's growing of its hints, at 11 to 14 ms, apart
 | Have clients repeat their calls when a leader ends | Not built. A busy client's worst call took about 30 ms with or without a handover, since its next call finds the new leader. A lone call waits 125 ms |
 | Standby links for every follower | Not built. A follower's word now mends a wrong guess in one round trip |
 | A book and hints for the heir, ahead of a failure | Not built. It would need all bulletins twice, and up to 48 MiB for each depot that a server is heir to |
+
+## On the fleet
+
+In one run of `worst-week.toml` on 100 servers, most moves to a member took 0.3 to 1.1 s from the planner's decision to the new leader, against 2.7 to 3.7 before. Those from leaders with a quarter of their time withheld mostly took 0.7 to 1.0 s,
+which suggests that they used the whole 800 ms. So the limit is now 600, and the server's log says how far each briefing came. That has not been measured. A move to a newcomer took 1 to 12 s with its copy.
+
+The run also showed a needless move. The roster puts a relieved leader last, and a leader in that place would give way to the second member if the first was not ready, even to one with a depot of its own. Now that one must have none.
 
 ## What is left of the gap
 

@@ -90,6 +90,11 @@ final class Briefer {
         return !stopped && pieces.hasNext();
     }
 
+    /** For people. */
+    String progress() {
+        return (pieces.hasNext() ? "only the first " : "all ") + sent + " pieces";
+    }
+
     /** Whether no piece is left to send, or could hold up what follows it. */
     boolean done() {
         return !hasMore() && (!answers || answered == sent);

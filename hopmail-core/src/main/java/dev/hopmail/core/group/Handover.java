@@ -16,7 +16,7 @@ final class Handover {
     /** How long a briefing may go on, and how long its successor then has to answer and to catch up. */
     enum Pace {
         /** The briefing only saves time, so a narrow line need not carry all of it. */
-        PLANNED(800_000_000, 2_200_000_000L),
+        PLANNED(600_000_000, 2_400_000_000L),
         /** For a leader that holds its group up for as long as it stays. */
         HURRIED(200_000_000, 200_000_000);
 
@@ -134,6 +134,8 @@ final class Handover {
 
     private void finishIfReady() {
         if (briefer.done() && log.couldTransferTo(successor) && fit.getAsBoolean()) {
+            long millis = (context.env().nanos() - beganAt) / 1_000_000;
+            context.env().log("Briefed " + successor + " in " + millis + " ms, with " + briefer.progress());
             enter(Phase.FINISHING, FINISHING_NANOS);
             service.finishWork(() -> {
                 if (phase == Phase.FINISHING) {

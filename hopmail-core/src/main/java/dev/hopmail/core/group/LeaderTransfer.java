@@ -239,9 +239,11 @@ final class LeaderTransfer {
             log.transferTo(hearsMore);
             return;
         }
+        offerTo(members.getFirst());
         // An election goes to the longest log, which need not be on the server that has room for it.
-        members.subList(0, ofLargeClustersDepot() && members.indexOf(context.server()) > 1 ? 2 : 1)
-                .forEach(this::offerTo);
+        if (ofLargeClustersDepot() && members.indexOf(context.server()) > 1 && !leadsAnotherDepot(members.get(1))) {
+            offerTo(members.get(1));
+        }
     }
 
     private void offerTo(String member) {

@@ -89,13 +89,26 @@ final class BriefingTest {
     }
 
     @Test
+    void aLeaderThatIsPutLastDoesNotGiveWayToAServerWithADepotOfItsOwn() {
+        SimServer leader = grid.leader(depot);
+        grid.member(depot, 1).machine().withhold(60);
+        // Until the others have been fit for long enough.
+        grid.runFor(4);
+
+        grid.relieve(depot);
+        grid.runFor(2);
+
+        assertThat(grid.leader(depot)).isSameAs(leader);
+    }
+
+    @Test
     void onAThinLineItIsCutShortAndHoldsNoMailUp() {
         network.bandwidth(List.of(grid.leader(depot).machine()), 10_000_000);
 
         Cost cost = grid.cost(depot, 2, () -> grid.promote(depot, 1));
 
-        assertThat(cost.toLead()).isLessThan(1_100);
-        assertThat(cost.briefedKib()).isGreaterThan(500);
+        assertThat(cost.toLead()).isLessThan(1_000);
+        assertThat(cost.briefedKib()).isGreaterThan(400);
         assertThat(cost.late()).isZero();
     }
 

@@ -124,6 +124,13 @@ final class Successions implements Observer {
         order(depot, members);
     }
 
+    /** The roster puts the first member last. */
+    void relieve(int depot) {
+        List<String> members = new ArrayList<>(fleet.cluster.topology().members(depot));
+        members.addLast(members.removeFirst());
+        order(depot, members);
+    }
+
     /** The roster replaces the leader by a server of its region that leads no depot. */
     SimServer bringIn(int depot) {
         List<String> members = fleet.cluster.topology().members(depot);
