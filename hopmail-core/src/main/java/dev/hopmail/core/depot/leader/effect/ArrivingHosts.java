@@ -54,13 +54,15 @@ public final class ArrivingHosts {
     }
 
     private static Stream<PollFrame.Attempt> among(String host, String agent, Stream<Effects.Pending> effects) {
-        return effects.filter(effect -> effect.released()
-                        && !effect.unknown()
-                        && !effect.act().read()
-                        && effect.attempts().holders().latest() instanceof Holders.Holder holder
-                        && holder.host().equals(host))
+        return effects.filter(effect ->
+                        effect.released() && !effect.unknown() && !effect.act().read() && isHeldBy(host, effect))
                 .map(effect -> new PollFrame.Attempt(
                         agent, effect.act().host(), HoldScope.fold(effect.act().device())));
+    }
+
+    private static boolean isHeldBy(String host, Effects.Pending effect) {
+        Holders.Holder holder = effect.attempts().holders().latest();
+        return holder != null && holder.host().equals(host);
     }
 
     /** Takes the old depot's latest word, and says whether the agents of all attempts are here. */
