@@ -44,6 +44,35 @@ These are simulated runs of seeds 1, 2 and 3, over the 12 s from the cut. Each r
 The last rule comes from a fleet run, in which two depots with cold new leaders held their timers back for 8 s while rescues went on. In `EvacuationTest`, a depot that is behind was sent 169 of 2,000 rescued agents, and is now sent none.
 What that does for its latency was not measured.
 
+## A handover in the dark
+
+A dark depot is often handed over a second or two after its election, since the member that won is not the one that the map prefers. A follower hears its hosts only every 3.6 s, so the successor counted their silence afresh.
+From level 9 its briefing says how long each host has been silent (`depot/Silences`). It believes that unless it has heard the host itself meanwhile, and still gives each host half a second to answer.
+
+| The longest wait of anyone, s, on a later build | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Before | 3.6 | 4.3 | 4.5 | 4.3 |
+| With the hosts' silences | 3.6 | 3.7 | 3.4 | 3.5 |
+
+A fleet may gain less. In two runs without this, seven of 14 dark depots were handed over, and their successors found the hosts down after 0.5 to 1.4 s.
+
+## On 100 servers
+
+These are single runs of `worst-week.toml`, on different machines. The later build has the five rules but not the hosts' silences, and has all the other changes of its day too.
+
+| With a fifth of the fleet cut off | `d2eb09bd` | `b8a685b9` |
+|---|---|---|
+| Bystanders' slowest 0.1%: mean wait for the sender's hop, and for the receiver's, ms | 587, 707 | **4, 0** |
+| The same for their slowest 1% | 76, 114 | **6, 19** |
+| Their slowest 0.1%: mean wait of the sender to run | 1,320 | **4,045** |
+| Bystanders' p99.9, beside the floor's | 2,224; 91 | **3,492**; 63 |
+| Recovery after a region was killed, s | 6.6 | 6.9 |
+
+**Hops have left the tail, but the goal of 1 s is missed.** In the later run one leader had a slow processor, and held its timers back from before the cut until a minute later. That alone set the p99.9.
+In the earlier run, two cold leaders did the same for 8 s. One depot in 70 that is a second behind for 1.5 s of the 20 is enough.
+
+Of that run's 3.8 million moves, 6,918 hops were held. Its two lost regions would explain about 6,400, so calm fleets hold next to none.
+
 ## What a wrong guess costs
 
 The hop leaves within a tick of the next frame from that depot. After a cut of 400 ms no hop failed, and no host was declared down.
@@ -61,5 +90,4 @@ No hop waited on busy or idle lines that held one packet in twenty back by up to
 
 - Agents that leave in the first 200 ms still wait for the rescue, which is 2.5 to 3 s. A parcel cannot be called back, since its target may have committed it.
 - On a link that carries no mail, the first parcel is the only question. So each such pair of depots can lose the hops of 200 ms after it.
-- A handover during the rescue costs up to 2 s, since the new leader must find the hosts down afresh. In runs that logged their leaders, the longest wait was 5.0 s with one and 3.6 without. In a fleet run, seven of the 14 dark depots were handed over 3 s after the cut.
 - Every dark agent's state still moves between two logs. [A rescue that moves none](rescue-without-a-parcel.md) is only designed.

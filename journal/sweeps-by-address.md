@@ -12,6 +12,9 @@ A leader that was elected without a handover has no hints either.
 
 A sweep with no hint goes by the [address book](address-books.md). In `AddressBookTest`, with meters that write to agents which then hop, sweeps' lookups fell from 324 to none.
 
+On 100 servers, that workload's lookups fell from 35.0 million (`d2eb09bd`) to 11.7 (`b8a685b9`). Of those, 6.7 million were for mail, 3.0 for sweeps, 1.7 for clients' calls and 0.3 for probes.
+The later build also passes the book on at a handover, so not all of that gain is this change's.
+
 ## It does not speed a backlog up
 
 Nine simulated depots had that workload's traffic at a fortieth of its size and speed, with address books that took 10 s to fill. The power was off for 12 s. These are seeds 2, 3 and 4.

@@ -52,6 +52,7 @@ public final class Depot implements Service<DepotRecord> {
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
     private final Hints hints;
+    private final Silences silences;
     private final DepotBriefing briefing;
     private final MapCheck mapCheck;
     private long tickedAt;
@@ -66,7 +67,8 @@ public final class Depot implements Service<DepotRecord> {
         // Bulletins keep hints true, so they may last as long as pointers.
         this.hints = new Hints(
                 context.tuning().pointerTtlMillis() * 500_000L, context.env().nanos());
-        this.briefing = new DepotBriefing(context, hints);
+        this.silences = new Silences(uplinks);
+        this.briefing = new DepotBriefing(context, hints, silences);
         this.machine = new DepotMachine(context);
     }
 
@@ -116,6 +118,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
+        silences.inherit();
         uplinks.endRests();
         leader = new DepotLeader(
                 context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);

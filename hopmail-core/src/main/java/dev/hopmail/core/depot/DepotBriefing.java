@@ -12,12 +12,13 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** What a depot's leader tells its successor of where agents live, and what the successor keeps of that until it leads. */
+/** What a depot's leader tells its successor of where agents live and which hosts are silent, and what the successor keeps of that until it leads. */
 final class DepotBriefing {
     // As in GroupFrame.Briefing.
     private static final int HINTS = 0;
     private static final int ADDRESSES = 1;
     private static final int READINGS = 2;
+    private static final int SILENCES = 3;
 
     /** No bulletin corrects a follower's book, and it takes much memory. */
     private static final long KEEP_NANOS = 5_000_000_000L;
@@ -26,17 +27,22 @@ final class DepotBriefing {
 
     private final GroupContext<?> context;
     private final Hints hints;
+    private final Silences silences;
     private @Nullable AddressBook book;
     private long briefedAt;
 
-    DepotBriefing(GroupContext<?> context, Hints hints) {
+    DepotBriefing(GroupContext<?> context, Hints hints, Silences silences) {
+        this.silences = silences;
         this.context = context;
         this.hints = hints;
     }
 
-    /** The book comes first, since it tells of four times as many agents in a byte. */
+    /** The book comes before the hints, since it tells of four times as many agents in a byte. */
     Iterator<GroupFrame.Briefing> of(AddressBook leaders) {
         Queue<Topic> topics = new ArrayDeque<>();
+        if (context.env().levels().has(Feature.SILENT_DISTRICTS)) {
+            topics.add(new Topic(SILENCES, silences.pieces()));
+        }
         if (context.env().levels().has(Feature.ANSWERED_BRIEFINGS)) {
             topics.addAll(List.of(new Topic(ADDRESSES, leaders.addresses()), new Topic(READINGS, leaders.readings())));
         }
@@ -64,6 +70,7 @@ final class DepotBriefing {
             case HINTS -> hints.merge(briefing.piece());
             case ADDRESSES -> book(state).mergeAddresses(briefing.piece());
             case READINGS -> book(state).mergeReadings(briefing.piece());
+            case SILENCES -> silences.take(briefing.piece());
             default -> {}
         }
     }

@@ -3,6 +3,7 @@ package dev.hopmail.sim.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;
@@ -73,6 +74,23 @@ final class DarkRegionTest {
         second.forEach(host -> fleet.cluster.host(host).machine().cutPower());
         fleet.runTo(CUT + 6);
         assertThat(fleet.count(Counter.AGENTS_RECOVERED)).isEqualTo(roamers.size / 3);
+    }
+
+    @Test
+    void aHandoverDoesNotPutTheRescueOff() {
+        fleet.start(World.SECOND);
+        fleet.runTo(CUT);
+        List<String> district = fleet.hosts.subList(3, 6);
+        int depot = fleet.depotOf(district.getFirst());
+        district.forEach(host -> fleet.cluster.host(host).machine().cutPower());
+        fleet.world.runFor(1_300 * World.MILLI);
+        Member<?> leader = fleet.cluster.leader(depot).orElseThrow().member();
+        leader.env()
+                .execute(() -> leader.handOverTo(
+                        fleet.cluster.topology().members(depot).getLast()));
+        fleet.world.runFor(1_200 * World.MILLI);
+        assertThat(leader.leading()).isFalse();
+        assertThat(fleet.count(Counter.AGENTS_RECOVERED)).isEqualTo(roamers.size / 6);
     }
 
     @Test

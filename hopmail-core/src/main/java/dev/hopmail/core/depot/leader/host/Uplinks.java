@@ -371,6 +371,16 @@ public final class Uplinks {
         }
     }
 
+    /** Takes the last leader's word for that host's silence, unless this member has heard it over a beat later than that leader did. */
+    public void silentFor(String host, long silentTicks) {
+        Uplink uplink = byHost.get(host);
+        if (uplink != null && uplink.silentTicks() + uplink.restTicks >= silentTicks - BEAT_TICKS) {
+            uplink.silentFrom = Math.min(uplink.silentFrom, ticks - silentTicks);
+            uplink.restTicks = 0;
+            uplink.recount();
+        }
+    }
+
     /** For a follower: how many of the hosts that it hears have no leader that answers. */
     public int stranded() {
         return strandedHosts.count();
