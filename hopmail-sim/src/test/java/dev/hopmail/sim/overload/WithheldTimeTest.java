@@ -2,6 +2,7 @@ package dev.hopmail.sim.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
@@ -72,6 +73,14 @@ final class WithheldTimeTest {
                         step * 10 * World.MILLI, () -> leader.thread().stall(20 * World.MILLI)));
 
         assertThat(successors(2)).singleElement().isNotIn(leaders);
+    }
+
+    @Test
+    void aNewLeaderOfTheRosterMovesItAsSoon() {
+        fleet.cluster.leader(ClusterMap.ROSTER).orElseThrow().thread().stall(10 * World.SECOND);
+        starved.machine().withhold(50);
+
+        assertThat(successors(6)).singleElement().isNotIn(leaders);
     }
 
     @Test

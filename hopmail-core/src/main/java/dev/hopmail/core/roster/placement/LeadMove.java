@@ -51,7 +51,9 @@ final class LeadMove {
         leader = standings.leader(group);
         late = from.equals(leader) && survey.late(group.id());
         catchingUp = from.equals(leader) && survey.catchingUp(group.id());
-        blamed = late || (standings.starved(from) && !catchingUp) || !from.equals(leader);
+        // No mail waits for the roster, and a new leader of it would know nothing for seconds.
+        boolean starved = standings.starved(from) && !catchingUp && standings.load(group) > 1;
+        blamed = late || starved || !from.equals(leader);
     }
 
     /** Unless a round is {@code due}, only for harm as great as a slow server's. */
@@ -81,18 +83,15 @@ final class LeadMove {
         return handicap() * standings.crowding(beside(), group);
     }
 
-    /** Late mail confirms the latest seconds' withheld time, so nothing waits for more. */
     private double handicap() {
-        if (!blamed || !from.equals(leader)) {
-            return blamed ? standings.handicap(from) : 1;
-        }
-        return standings.handicap(from, late ? standings.costOfTurns(group) : 0, stolen());
+        double turns = late ? standings.costOfTurns(group) : 0;
+        return !from.equals(leader) ? standings.handicap(from) : blamed ? standings.handicap(from, turns, stolen()) : 1;
     }
 
+    /** Late mail confirms the latest seconds' withheld time, so nothing waits for more. */
     private long stolen() {
-        return late
-                ? standings.server(from).stolenLatestPercent()
-                : standings.server(from).stolenNowPercent();
+        Survey.Server server = standings.server(from);
+        return late ? server.stolenLatestPercent() : server.stolenNowPercent();
     }
 
     /** A copy takes seconds, so a member that has room comes before any other server. */
@@ -115,10 +114,11 @@ final class LeadMove {
         boolean hoping = !standings.seat(group).equals(leader)
                 || (!first.equals(leader) && standings.up(first) && survey.settledAge(group.id()) < HOPE_NANOS);
         // Only what lasts is worth a copy, unless mail suffers now.
-        boolean onLoan = members.inLoan(from) && (from.equals(usual) || beside() < Standings.NO_DEPOT);
-        boolean passing =
-                !standings.measured(usual) || standings.server(usual).cold() || (onLoan && !standings.worthACopy(from));
-        if (group.moving() || hoping || !standings.up(usual) || (passing && !late && !standings.starved(from))) {
+        boolean shared = beside() >= Standings.NO_DEPOT;
+        boolean lasts = members.inLoan(from) ? shared && !from.equals(usual) : shared || outside(from) > 0;
+        boolean warm = standings.measured(usual) && !standings.server(usual).cold();
+        boolean due = late || standings.starved(from) || (warm && (lasts || standings.worthACopy(from)));
+        if (group.moving() || hoping || !standings.up(usual) || !due) {
             return Optional.empty();
         }
         String old = group.members().stream()

@@ -75,12 +75,11 @@ final class MemberMoves {
     /** A server that is given a second depot may seem weak in turn, so a region gives up only a fifth of its servers that way. */
     private boolean mayTakeOver(String server, Group group) {
         String weak = group.members().getFirst();
-        List<String> neighbours = survey.servers().keySet().stream()
+        List<Survey.Server> neighbours = survey.servers().keySet().stream()
                 .filter(name -> !name.equals(weak) && region(name).equals(region(weak)))
+                .map(standings::server)
                 .toList();
-        long lost = neighbours.stream()
-                .filter(name -> standings.server(name).shunned())
-                .count();
+        long lost = neighbours.stream().filter(Survey.Server::shunned).count();
         return group.kind() != Kind.DEPOT
                 || standings.server(weak).behindIn().contains(group.id())
                 || (!standings.feeble(server)
@@ -91,7 +90,6 @@ final class MemberMoves {
     private boolean onLoan(Group group) {
         String owed = survey.balance().usualLeader(group);
         return !owed.equals(group.members().getFirst())
-                && group.members().contains(owed)
                 && !standings.unfit(owed)
                 && !standings.middling(owed)
                 && (!standings.up(owed) || survey.settledAge(group.id()) < LOAN_NANOS);

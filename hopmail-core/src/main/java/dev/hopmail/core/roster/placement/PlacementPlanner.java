@@ -64,8 +64,8 @@ public final class PlacementPlanner {
         standings = new Standings(survey);
         groups = new ArrayList<>(survey.topology().map().groups());
         groups.removeIf(group -> !Decision.canMove(group, survey.formed()));
-        // Those on the worst served servers choose first, and of those the guests.
-        groups.sort(Comparator.<Group>comparingDouble(group -> -standings.harmOn(standings.seat(group)))
+        // Those on the most starved servers choose first. Guests move on before their hosts make room.
+        groups.sort(Comparator.<Group>comparingLong(group -> -standings.stolen(standings.leader(group)))
                 .thenComparing(group -> !survey.balance().displaced.containsKey(group.id())));
         budget = Math.max(LEAST_BUDGET, survey.servers().size() / SERVERS_FOR_A_STEP);
         copiesLeft = budget / 2 - groups.stream().filter(Group::moving).count();

@@ -34,7 +34,6 @@ final class Standings {
     private static final double SLOWER = 1.4;
     /** A new leader works off a backlog, with code that may not be compiled yet. */
     private static final long TRIAL_NANOS = SECONDS.toNanos(20);
-
     /** A handover or an election shows in the reports within this time. */
     static final long HANDOVER_NANOS = SECONDS.toNanos(3);
     /** A leader may watch its first member for 10 s. One that does not lead after that is not counted on. */
@@ -170,7 +169,9 @@ final class Standings {
     double costOfTurns(Group group) {
         Survey.Depot depot = survey.depot(group.id());
         String leader = leader(group);
+        // A cold leader does not say how busy it is.
         boolean telling = large
+                && !cold
                 && busyPerTurn > 0
                 && depot.turns() > 0
                 && depot.hot()
@@ -193,7 +194,7 @@ final class Standings {
     }
 
     double withholding(long stolenPercent) {
-        return medianStolen == Survey.UNMEASURED ? 1 : Math.pow(slowedBy(stolenPercent), STOLEN_POWER);
+        return Math.pow(slowedBy(stolenPercent), STOLEN_POWER);
     }
 
     /** The harm that a group adds to a fit server with that other load, for each average depot's worth of its own. */
@@ -204,10 +205,6 @@ final class Standings {
         double harm = (Math.pow(others + own, LOAD_POWER) - Math.pow(others, LOAD_POWER)) / own;
         // A small cluster's servers all have to lead, so there it only breaks ties.
         return large ? harm : harm / 50;
-    }
-
-    double harmOn(String name) {
-        return up(name) ? handicap(name) * Math.pow(seated.getOrDefault(name, 0) / 100.0, LOAD_POWER) : 0;
     }
 
     /** Whether its processor is too slow for it to be kept as an heir. */
@@ -235,7 +232,7 @@ final class Standings {
 
     /** Whether it is too early to judge that depot by how busy its leader is. A small cluster's servers have all led before. */
     boolean newlyLed(int depot) {
-        return large && survey.depot(depot).ledAge() < TRIAL_NANOS;
+        return large && survey.settledAge(depot) < TRIAL_NANOS;
     }
 
     /** Where its lead is to stay: with its first member, unless that is down or has not taken it in time. */
@@ -308,19 +305,20 @@ final class Standings {
 
     /** A clear case shows within seconds. A narrow one takes a minute's reports, and must still show. */
     boolean slow(String name) {
-        return measured(name)
-                && !congested
+        return judged(name)
                 && (server(name).cold()
                         ? gross(name)
                         : twofold(server(name).delayNanos(), medianNanos)
-                                || (twofold(server(name).lastingNanos(), medianLastingNanos) && !quick(server(name))));
+                                || (twofold(server(name).lastingNanos(), medianLastingNanos) && !quick(name)));
     }
 
     /** Whether it is slow by four times the median server's delay. */
     boolean gross(String name) {
-        return measured(name)
-                && !congested
-                && server(name).delayNanos() > Math.max(4 * medianNanos, medianNanos + SLOW_MARGIN_NANOS);
+        return judged(name) && server(name).delayNanos() > Math.max(4 * medianNanos, medianNanos + SLOW_MARGIN_NANOS);
+    }
+
+    private boolean judged(String name) {
+        return measured(name) && server(name).delayNanos() > 0 && !congested;
     }
 
     /** Whether it is so slow, or has been for so long, that a member is worth moving. Among many shared machines, slowness passes. */
@@ -359,8 +357,8 @@ final class Standings {
         return nanos <= Math.max(median * 3 / 2, median + SOUND_MARGIN_NANOS);
     }
 
-    private boolean quick(Survey.Server server) {
-        return near(server.highNanos(), medianNanos);
+    private boolean quick(String name) {
+        return near(server(name).highNanos(), medianNanos);
     }
 
     boolean weak(String name) {
@@ -372,7 +370,7 @@ final class Standings {
         return available(name)
                 && !restarted(name)
                 && !server(name).resting()
-                && quick(server(name))
+                && quick(name)
                 && server(name).diskNanos() <= 2 * medianDiskNanos
                 && (!large || near(server(name).lastingNanos(), medianLastingNanos));
     }

@@ -39,7 +39,7 @@ public record Survey(
     /**
      * One server. Its delay is what its processor and line would add to a commit.
      *
-     * @param delayNanos what two in three of the last few seconds reached. It is {@link #UNMEASURED} while the server is new or cold
+     * @param delayNanos what two in three of the last few seconds reached. It is {@link #UNMEASURED} at first, and then 0 until there are enough
      * @param highNanos what almost half of them reached. Servers that turn slow together show it here first
      * @param peakNanos the worst of them
      * @param lastingNanos the median of the last minute
@@ -102,7 +102,6 @@ public record Survey(
      * @param darkenedAge since a quarter of its hosts last went missing
      * @param outageAge since they were last missing
      * @param stuckAge since a host last failed to move there
-     * @param ledAge since its leader last changed
      * @param overloadAge since its lead was last moved off a processor that could not carry it
      */
     public record Depot(
@@ -120,13 +119,7 @@ public record Survey(
             long darkenedAge,
             long outageAge,
             long stuckAge,
-            long ledAge,
             long overloadAge) {
-        /** Whether its mail is late, or its leader has no time to spare, and that is not passing. */
-        boolean late() {
-            return !catchingUp && (lateMillis >= Work.LATE_MILLIS || (hot() && busy >= HostMoves.SATURATED));
-        }
-
         boolean hot() {
             return current && hotReports >= HostMoves.HOT_REPORTS;
         }
@@ -144,8 +137,10 @@ public record Survey(
         return depots.containsKey(depot) && depot(depot).behind();
     }
 
+    /** Whether its mail is late, or its leader has no time to spare, and that is not passing. */
     boolean late(int id) {
-        return knows(id) && depot(id).late();
+        boolean saturated = knows(id) && depot(id).hot() && depot(id).busy() >= HostMoves.SATURATED;
+        return knows(id) && !catchingUp(id) && (saturated || depot(id).lateMillis() >= Work.LATE_MILLIS);
     }
 
     boolean catchingUp(int id) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps what servers and leaders tell the roster's leader, and sums it up as a {@link Survey}. */
 public final class Surveyor {
+    private static final int LEAST_REPORTS = 3;
     private static final int LATEST_REPORTS = 5;
     private static final int RECENT_REPORTS = 9;
     private static final int LASTING_REPORTS = 60;
@@ -53,7 +54,7 @@ public final class Surveyor {
         long heardAt = NEVER;
     }
 
-    private static final class Depot {
+    private final class Depot {
         final Samples lateness = new Samples(3);
         DistrictFrame.Work report = new DistrictFrame.Work(0, false, Map.of(), 0);
         long turns;
@@ -65,22 +66,14 @@ public final class Surveyor {
         int outdated;
 
         long heardAt;
-        long hotAt;
-        long ledAt;
+        long hotAt = env.nanos();
         String leader = "";
         long behindAt = NEVER;
         long darkenedAt = NEVER;
         long outageAt = NEVER;
         long stuckAt = NEVER;
         long overloadAt = NEVER;
-
-        Depot(long now) {
-            hotAt = now;
-            ledAt = now;
-        }
     }
-
-    private record Lead(String first, String leader, long since) {}
 
     private final Env env;
     private final Map<String, Server> servers = new TreeMap<>();
@@ -88,7 +81,9 @@ public final class Surveyor {
     private final Map<String, Long> hostWork = new HashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final Map<Integer, Set<String>> refused = new HashMap<>();
-    private final Map<Integer, Lead> leads = new HashMap<>();
+    // By group, its first member and its leader, and since when.
+    private final Map<Integer, List<String>> leads = new HashMap<>();
+    private final Map<Integer, Long> settledAt = new HashMap<>();
     /** Whether a report since the last survey may call for a move at once. */
     boolean alarmed;
 
@@ -134,7 +129,6 @@ public final class Surveyor {
         Depot depot = depot(id);
         long now = env.nanos();
         depot.dark = leader.equals(depot.leader) ? 2 * report.hosts().size() < districtSize : depot.dark;
-        depot.ledAt = leader.equals(depot.leader) ? depot.ledAt : now;
         depot.leader = leader;
         depot.report = report;
         depot.lateness.add(report.lateMillis());
@@ -238,12 +232,11 @@ public final class Surveyor {
         for (ClusterMap.Group group : state.map().groups()) {
             // A newcomer can lead only once it has joined.
             String first = group.moving() ? "" : group.members().getFirst();
-            Lead lead = leads.merge(
-                    group.id(),
-                    new Lead(first, leaders.getOrDefault(group.id(), first), env.nanos()),
-                    (old, now) ->
-                            old.first().equals(now.first()) && old.leader().equals(now.leader()) ? old : now);
-            ages.put(group.id(), age(lead.since()));
+            List<String> lead = List.of(first, leaders.getOrDefault(group.id(), first));
+            if (!lead.equals(leads.put(group.id(), lead))) {
+                settledAt.put(group.id(), env.nanos());
+            }
+            ages.put(group.id(), age(settledAt.getOrDefault(group.id(), NEVER)));
         }
         return ages;
     }
@@ -255,8 +248,9 @@ public final class Surveyor {
         server.laggedAt.values().removeIf(at -> age(at) > LAG_LIFE_NANOS);
         boolean fresh = age(server.heardAt) <= FRESH_NANOS;
         RosterFrame.Vitals vitals = server.vitals;
+        long delay = server.reports >= RECENT_REPORTS ? server.recent.quantile(0.375) : 0;
         return new Survey.Server(
-                fresh && server.reports >= RECENT_REPORTS ? server.recent.quantile(0.375) : Survey.UNMEASURED,
+                fresh && server.reports >= LEAST_REPORTS ? delay : Survey.UNMEASURED,
                 server.recent.quantile(0.625),
                 server.recent.quantile(1),
                 server.lasting.quantile(0.5),
@@ -297,12 +291,11 @@ public final class Surveyor {
                 age(depot.darkenedAt),
                 age(depot.outageAt),
                 age(depot.stuckAt),
-                age(depot.ledAt),
                 age(depot.overloadAt));
     }
 
     private Depot depot(int id) {
-        return depots.computeIfAbsent(id, _ -> new Depot(env.nanos()));
+        return depots.computeIfAbsent(id, _ -> new Depot());
     }
 
     private Server server(String name) {

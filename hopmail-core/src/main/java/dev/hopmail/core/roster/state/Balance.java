@@ -29,7 +29,8 @@ public final class Balance {
 
     /** The server that leads that group while all is well. */
     public String usualLeader(ClusterMap.Group group) {
-        return displaced.getOrDefault(group.id(), group.members().getFirst());
+        String owed = displaced.getOrDefault(group.id(), "");
+        return group.members().contains(owed) ? owed : group.members().getFirst();
     }
 
     void apply(RosterRecord.Displaced record) {

@@ -57,6 +57,7 @@ final class PlacementPlannerTest {
     private final Map<String, Long> stolenLatest = new HashMap<>();
     private final Map<Integer, Long> lateMillis = new HashMap<>();
     private final Map<Integer, Long> settledAges = new HashMap<>();
+    private final Set<String> weak = new HashSet<>();
     private boolean falling;
     private boolean chronic = true;
     private Topology topology = GRID;
@@ -89,7 +90,6 @@ final class PlacementPlannerTest {
                         outageAge,
                         outageAge,
                         Survey.NEVER,
-                        LONG_AGO,
                         Survey.NEVER));
     }
 
@@ -131,7 +131,7 @@ final class PlacementPlannerTest {
                         strays.getOrDefault(name, List.of()),
                         resting.contains(name),
                         false,
-                        "",
+                        weak.contains(name) ? "it stays behind" : "",
                         Set.of(),
                         false)));
         Set<Integer> formed = topology.map().groups().stream().map(Group::id).collect(Collectors.toSet());
@@ -383,6 +383,22 @@ final class PlacementPlannerTest {
         settledAges.put(depot, 12_000 * MILLI);
 
         assertThat(plan().steps()).noneMatch(step -> step.next().id() == depot && step.copies());
+    }
+
+    @Test
+    void aServerThatStaysBehindIsNotShunnedForBeingColdOrForWithheldTime() {
+        String heir = GRID.members(GRID.depots().getFirst()).get(1);
+        weak.add(heir);
+        assertThat(plan().steps()).anyMatch(step -> step.action().equals(Balance.WEAK_MOVE));
+
+        stolenNow.put(heir, 40L);
+        assertThat(plan().steps())
+                .anyMatch(step -> step.next().leaving().contains(heir))
+                .noneMatch(step -> step.action().equals(Balance.WEAK_MOVE));
+
+        stolenNow.clear();
+        cold.addAll(delays.keySet());
+        assertThat(plan().steps()).noneMatch(Step::copies);
     }
 
     @Test

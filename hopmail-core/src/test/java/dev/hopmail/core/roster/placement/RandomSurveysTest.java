@@ -91,6 +91,7 @@ final class RandomSurveysTest {
         private final Map<String, Condition> conditions = new TreeMap<>();
         private final Map<Integer, String> leaders = new HashMap<>();
         private final Map<Integer, Survey.Depot> depots = new TreeMap<>();
+        private final Map<Integer, Long> settledAges = new HashMap<>();
         private final Map<String, Long> relievedAt = new HashMap<>();
         private Topology topology;
         private List<Step> steps = List.of();
@@ -114,6 +115,7 @@ final class RandomSurveysTest {
                 return draw < Condition.values().length ? Condition.values()[draw] : draw < 9 ? Condition.STARVED : old;
             });
             topology.depots().forEach(id -> depots.put(id, depot(Survey.NEVER)));
+            leaders.keySet().forEach(id -> settledAges.put(id, SECONDS.toNanos(1L << random.nextInt(12))));
         }
 
         private Survey.Depot depot(long overloadAge) {
@@ -134,7 +136,6 @@ final class RandomSurveysTest {
                     never,
                     never,
                     never,
-                    SECONDS.toNanos(random.nextInt(100)),
                     overloadAge);
         }
 
@@ -230,7 +231,7 @@ final class RandomSurveysTest {
                     Set.of(),
                     formed,
                     Map.of(),
-                    Map.of(),
+                    settledAges,
                     SECONDS.toNanos(seconds));
         }
 
