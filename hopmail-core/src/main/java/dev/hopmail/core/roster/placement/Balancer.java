@@ -152,10 +152,10 @@ public final class Balancer {
         }
         context.event("placement", step.from(), step.action() + ": " + detail);
         String displaced = decision.state.balance.displaced.getOrDefault(id, "");
-        if (step.displaced() != null && !step.displaced().equals(displaced)) {
-            decision.records.add(new RosterRecord.Displaced(id, step.displaced()));
+        if (step.owed() != null && !step.owed().equals(displaced)) {
+            decision.records.add(new RosterRecord.Displaced(id, step.owed()));
         }
-        if (step.displaced() != null) {
+        if (step.owed() != null) {
             surveyor.changing(id);
         }
         if (step.blame() != PlacementPlanner.Blame.NONE) {

@@ -114,8 +114,8 @@ final class LeadMove {
         boolean hoping = !standings.seat(group).equals(leader)
                 || (!first.equals(leader) && standings.up(first) && survey.settledAge(group.id()) < HOPE_NANOS);
         // Only what lasts is worth a copy, unless mail suffers now.
-        boolean shared = beside() >= Standings.NO_DEPOT;
-        boolean lasts = members.inLoan(from) ? shared && !from.equals(usual) : shared || outside(from) > 0;
+        boolean lasts = (beside() >= Standings.NO_DEPOT && !members.hasGuest(from, group))
+                || (outside(from) > 0 && !members.onLoan(group));
         boolean warm = standings.measured(usual) && !standings.server(usual).cold();
         boolean due = late || standings.starved(from) || (warm && (lasts || standings.worthACopy(from)));
         if (group.moving() || hoping || !standings.up(usual) || !due) {

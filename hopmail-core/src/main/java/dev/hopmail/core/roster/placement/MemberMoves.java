@@ -21,8 +21,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Chooses groups' followers. The second member is the heir, which takes over if the first fails. */
 final class MemberMoves {
@@ -35,17 +33,13 @@ final class MemberMoves {
     /** By region and server, the load that the server is to take if the region is lost. */
     private final Map<List<String>, Integer> inherited = new HashMap<>();
 
-    private final Set<String> inLoans;
+    private final List<Group> loans;
 
     MemberMoves(Survey survey, Standings standings) {
         this.survey = survey;
         this.topology = survey.topology();
         this.standings = standings;
-        inLoans = topology.map().groups().stream()
-                .filter(this::onLoan)
-                .flatMap(group ->
-                        Stream.of(group.members().getFirst(), survey.balance().usualLeader(group)))
-                .collect(Collectors.toSet());
+        loans = topology.map().groups().stream().filter(this::onLoan).toList();
     }
 
     /** Replaces a member that stays behind, or a slow one without which the group cannot commit. */
@@ -87,7 +81,7 @@ final class MemberMoves {
     }
 
     /** Whether that group's lead is soon to go back to the server that was relieved of it. */
-    private boolean onLoan(Group group) {
+    boolean onLoan(Group group) {
         String owed = survey.balance().usualLeader(group);
         return !owed.equals(group.members().getFirst())
                 && !standings.unfit(owed)
@@ -95,9 +89,11 @@ final class MemberMoves {
                 && (!standings.up(owed) || survey.settledAge(group.id()) < LOAN_NANOS);
     }
 
-    /** Whether it has lent or borrowed a lead. What a loan upsets comes right again when it ends. */
-    boolean inLoan(String server) {
-        return inLoans.contains(server);
+    /** Whether that server has another depot on loan. What a loan upsets comes right again when it ends. */
+    boolean hasGuest(String server, Group beside) {
+        return loans.stream()
+                .filter(group -> group.kind() == Kind.DEPOT && group.id() != beside.id())
+                .anyMatch(group -> group.members().getFirst().equals(server));
     }
 
     /** The remedy that keeps an heir with room for each depot, even if all depots of its region fail together. */
@@ -123,10 +119,11 @@ final class MemberMoves {
         String why = heir + (standings.unfit(heir) ? " is too slow" : " has no room") + " to take over";
         Predicate<String> fit =
                 server -> standings.sound(server) && !standings.feeble(server) && couldInherit(server, group, 0);
-        Predicate<String> idle = server -> !inLoan(server) && standings.loadBeside(server, group) < Standings.NO_DEPOT;
+        Predicate<String> idle = server -> standings.loadBeside(server, group) < Standings.NO_DEPOT
+                && loans.stream().map(survey.balance()::usualLeader).noneMatch(server::equals);
         boolean waits = survey.steadyNanos() < HostMoves.SETTLED_NANOS
                 || onLoan(group)
-                || (inLoan(heir) && !standings.unfit(heir));
+                || (hasGuest(heir, group) && !standings.unfit(heir));
         Optional<Step> step = group.members().stream()
                 .skip(2)
                 .filter(fit)

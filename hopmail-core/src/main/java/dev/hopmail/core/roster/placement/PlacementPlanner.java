@@ -33,7 +33,7 @@ public final class PlacementPlanner {
     /**
      * One group's change, from one server to another.
      *
-     * @param displaced the server that is to have the lead back, empty for none, or null to leave that as it is
+     * @param owed the server that is to have the lead back, empty for none, or null to leave that as it is
      */
     public record Step(
             Group next,
@@ -41,7 +41,7 @@ public final class PlacementPlanner {
             String from,
             String to,
             String why,
-            @Nullable String displaced,
+            @Nullable String owed,
             Blame blame) {
         static final String LEADER = "move leader";
         static final String MEMBER = "move member";

@@ -155,9 +155,9 @@ final class PlacementPlannerTest {
             topology = topology.edited(topology.map().withLists(List.of(), changed, List.of(), List.of(), List.of()));
             Placement.check(topology.map(), changed, before, Set.of());
             steps.stream()
-                    .filter(step -> step.displaced() != null)
+                    .filter(step -> step.owed() != null)
                     .forEach(step -> balance.displaced.compute(
-                            step.next().id(), (_, _) -> "".equals(step.displaced()) ? null : step.displaced()));
+                            step.next().id(), (_, _) -> "".equals(step.owed()) ? null : step.owed()));
         }
         return rounds;
     }
@@ -171,7 +171,7 @@ final class PlacementPlannerTest {
         Step step = steps.getFirst();
         topology = topology.edited(
                 topology.map().withLists(List.of(), List.of(step.next()), List.of(), List.of(), List.of()));
-        balance.displaced.compute(group, (_, _) -> "".equals(step.displaced()) ? null : step.displaced());
+        balance.displaced.compute(group, (_, _) -> "".equals(step.owed()) ? null : step.owed());
         return step;
     }
 

@@ -190,8 +190,8 @@ final class RandomSurveysTest {
             if (step.blame() == PlacementPlanner.Blame.OVERLOADED) {
                 depots.put(next.id(), depot(0));
             }
-            if (step.displaced() != null) {
-                owed = step.displaced();
+            if (step.owed() != null) {
+                owed = step.owed();
             } else if (!owed.isEmpty() && !next.members().contains(owed)) {
                 owed = step.to();
             }
