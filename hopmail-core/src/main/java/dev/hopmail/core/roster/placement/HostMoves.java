@@ -97,7 +97,7 @@ public final class HostMoves {
                     || !survey.knows(source)
                     || !survey.depot(source).hot()
                     || survey.catchingUp(source)
-                    || standings.newlyLed(source)
+                    || (standings.large && survey.settledAge(source) < Standings.TRIAL_NANOS)
                     || standings.sheltering(first(source))) {
                 continue;
             }

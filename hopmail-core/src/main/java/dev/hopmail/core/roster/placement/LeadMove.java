@@ -40,6 +40,8 @@ final class LeadMove {
     /** Whether its processor counts against it. That takes no proof where the lead has yet to arrive. */
     private final boolean blamed;
 
+    private final double turns;
+
     private LeadMove(Survey survey, Standings standings, MemberMoves members, Group group, String from) {
         this.survey = survey;
         this.standings = standings;
@@ -53,6 +55,7 @@ final class LeadMove {
         catchingUp = from.equals(leader) && survey.catchingUp(group.id());
         // No mail waits for the roster, and a new leader of it would know nothing for seconds.
         boolean starved = standings.starved(from) && !catchingUp && standings.load(group) > 1;
+        turns = late ? standings.costOfTurns(group) : 0;
         blamed = late || starved || !from.equals(leader);
     }
 
@@ -60,8 +63,11 @@ final class LeadMove {
     static Optional<Step> best(Survey survey, Standings standings, MemberMoves members, Group group, boolean due) {
         String first = group.members().getFirst();
         String leader = standings.leader(group);
-        boolean cannotWait = standings.starved(leader) && survey.settledAge(group.id()) > Standings.HANDOVER_NANOS;
-        return Stream.of(first, cannotWait ? leader : standings.seat(group))
+        boolean settled = survey.settledAge(group.id()) > Standings.HANDOVER_NANOS;
+        if (!settled && !first.equals(leader) && standings.up(first) && !standings.starved(first)) {
+            return Optional.empty();
+        }
+        return Stream.of(first, settled && standings.starved(leader) ? leader : standings.seat(group))
                 .distinct()
                 .filter(standings::up)
                 .map(from -> new LeadMove(survey, standings, members, group, from))
@@ -76,7 +82,7 @@ final class LeadMove {
     }
 
     private int beside() {
-        return standings.seatedBeside(from, group);
+        return late ? standings.loadBeside(from, group) : standings.seatedBeside(from, group);
     }
 
     private double harm() {
@@ -84,7 +90,6 @@ final class LeadMove {
     }
 
     private double handicap() {
-        double turns = late ? standings.costOfTurns(group) : 0;
         return !from.equals(leader) ? standings.handicap(from) : blamed ? standings.handicap(from, turns, stolen()) : 1;
     }
 
@@ -150,7 +155,7 @@ final class LeadMove {
         if (group.members().contains(to)) {
             return to.equals(leader) ? ORDER_PRICE : HANDOVER_PRICE;
         }
-        return blamed ? 0.1 + 0.9 * standings.withholding(stolen()) : 1;
+        return blamed ? 0.1 + 0.9 * standings.starvation(turns, stolen()) : 1;
     }
 
     /** Room is a share of the cluster's work, so in a small cluster nobody has any for a depot that does most of it. */
@@ -196,17 +201,17 @@ final class LeadMove {
         return catchingUp || group.moving() || !standings.sound(to) ? Math.min(gain, copy ? AWAY : 0) : gain;
     }
 
-    /** A server that may look quick only because it leads nothing has to rest. */
+    /** A slow server has to rest, since spells come back, and it may look quick only because it leads nothing. */
     private Step step(Group next, String action, String owed) {
         String to = next.members().getFirst();
-        double turns = late ? standings.costOfTurns(group) : 0;
-        Blame blame = turns > 0 ? Blame.OVERLOADED : relieves(to) ? Blame.SLOW : Blame.NONE;
+        boolean slower = handicap() > 2 * standings.handicap(to);
+        Blame blame = turns > 0 ? Blame.OVERLOADED : relieves(to) || slower ? Blame.SLOW : Blame.NONE;
         String why = to.equals(usual) ? standings.figures(to) : "it is led from outside " + members.region(usual);
         if (relieves(to)) {
             why = standings.figures(from);
         } else if (cold(from) > 0) {
             why = from + " has just started";
-        } else if (handicap() > standings.handicap(to)) {
+        } else if (slower || (handicap() > standings.handicap(to) && beside() <= standings.loadBeside(to, group))) {
             why = standings.slowness(from, turns)
                     + (late ? "; mail waits " + survey.depot(group.id()).lateMillis() + " ms" : "");
         } else if (beside() > standings.loadBeside(to, group)) {

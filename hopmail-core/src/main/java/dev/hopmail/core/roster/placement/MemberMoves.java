@@ -119,11 +119,14 @@ final class MemberMoves {
         String why = heir + (standings.unfit(heir) ? " is too slow" : " has no room") + " to take over";
         Predicate<String> fit =
                 server -> standings.sound(server) && !standings.feeble(server) && couldInherit(server, group, 0);
-        Predicate<String> idle = server -> standings.loadBeside(server, group) < Standings.NO_DEPOT
-                && loans.stream().map(survey.balance()::usualLeader).noneMatch(server::equals);
+        Predicate<String> inLoan = server -> loans.stream()
+                .anyMatch(loan -> loan.members().getFirst().equals(server)
+                        || survey.balance().usualLeader(loan).equals(server));
+        Predicate<String> idle =
+                server -> !inLoan.test(server) && standings.loadBeside(server, group) < Standings.NO_DEPOT;
         boolean waits = survey.steadyNanos() < HostMoves.SETTLED_NANOS
                 || onLoan(group)
-                || (hasGuest(heir, group) && !standings.unfit(heir));
+                || (inLoan.test(heir) && !standings.unfit(heir));
         Optional<Step> step = group.members().stream()
                 .skip(2)
                 .filter(fit)

@@ -6,7 +6,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Topology;
-import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,8 +31,8 @@ final class Standings {
     private static final int MOST_LOAD = 250;
     /** One processor is clearly slower than another if work takes it this many times as long. */
     private static final double SLOWER = 1.4;
-    /** A new leader works off a backlog, with code that may not be compiled yet. */
-    private static final long TRIAL_NANOS = SECONDS.toNanos(20);
+    /** A new leader works off a backlog for this long, and so does a district that was dark. */
+    static final long TRIAL_NANOS = SECONDS.toNanos(20);
     /** A handover or an election shows in the reports within this time. */
     static final long HANDOVER_NANOS = SECONDS.toNanos(3);
     /** A leader may watch its first member for 10 s. One that does not lead after that is not counted on. */
@@ -113,7 +112,7 @@ final class Standings {
                 case HOME -> HOMES_LOAD * depots / topology.homes().size();
                 case ROSTER -> 0;
             };
-            boolean idle = dark(group) && survey.depot(group.id()).busy() < DistrictFrame.Work.CALM;
+            boolean idle = survey.emptied(group.id());
             groupLoads.put(group.id(), idle ? 1 : (int) Math.max(1, Math.round(load)));
             count(group, 1);
         }
@@ -169,14 +168,14 @@ final class Standings {
     double costOfTurns(Group group) {
         Survey.Depot depot = survey.depot(group.id());
         String leader = leader(group);
-        // A cold leader does not say how busy it is.
+        // A cold leader does not say how busy it is, and an outage brings work that is no turns.
         boolean telling = large
                 && !cold
                 && busyPerTurn > 0
                 && depot.turns() > 0
                 && depot.hot()
-                && !newlyLed(group.id())
-                && !survey.rescuing()
+                && survey.settledAge(group.id()) > HANDOVER_NANOS
+                && Math.min(depot.darkenedAge(), depot.outageAge()) > TRIAL_NANOS
                 && loadBeside(leader, group) < NO_DEPOT
                 && depot.overloadAge() > MemberMoves.LOAN_NANOS;
         double cost = telling && !starved(leader) ? busyPerTurn(depot) / busyPerTurn / slowedBy(stolen(leader)) : 0;
@@ -185,16 +184,17 @@ final class Standings {
 
     /** How many times the median server's harm its processor may do to mail, by the worst that it has lately shown. */
     double handicap(String name) {
-        return handicap(name, server(name).overloaded() ? 2 : 0, stolen(name));
+        return handicap(name, server(name).overloaded() ? SLOWER : 0, stolen(name));
     }
 
-    /** The same, if its work takes at least that many times as long, and that much of its time is withheld. */
-    double handicap(String name, double cost, long stolenPercent) {
-        return Math.pow(Math.max(probe(name, medianProbeNanos), cost), LOAD_POWER) * withholding(stolenPercent);
+    /** The same, with that {@link #costOfTurns} and that much of its time withheld. */
+    double handicap(String name, double turns, long stolenPercent) {
+        return Math.pow(probe(name, medianProbeNanos), LOAD_POWER) * starvation(turns, stolenPercent);
     }
 
-    double withholding(long stolenPercent) {
-        return Math.pow(slowedBy(stolenPercent), STOLEN_POWER);
+    /** The part that slows the leader's own thread, and so a copy too. A probe says less of that. */
+    double starvation(double turns, long stolenPercent) {
+        return Math.pow(Math.max(1, turns) * slowedBy(stolenPercent), STOLEN_POWER);
     }
 
     /** The harm that a group adds to a fit server with that other load, for each average depot's worth of its own. */
@@ -230,11 +230,6 @@ final class Standings {
         return loads.getOrDefault(name, 0) > seated.getOrDefault(name, 0);
     }
 
-    /** Whether it is too early to judge that depot by how busy its leader is. A small cluster's servers have all led before. */
-    boolean newlyLed(int depot) {
-        return large && survey.settledAge(depot) < TRIAL_NANOS;
-    }
-
     /** Where its lead is to stay: with its first member, unless that is down or has not taken it in time. */
     String seat(Group group) {
         String first = group.members().getFirst();
@@ -251,9 +246,9 @@ final class Standings {
         seated.merge(seat(group), sign * seatedLoad(group), Integer::sum);
     }
 
-    /** Nobody makes room for a lead until it has arrived, and has had the chance to move on. */
+    /** Nobody makes room for a lead until it has arrived, and has had the chance to move on. A dark depot will soon be empty. */
     private int seatedLoad(Group group) {
-        return seat(group).equals(leader(group)) ? load(group) : 0;
+        return seat(group).equals(leader(group)) && !dark(group) ? load(group) : 0;
     }
 
     /** Notes a planned change. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.flow.Samples;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
@@ -33,7 +34,7 @@ public final class Surveyor {
     private static final long MEMORY_NANOS = MINUTES.toNanos(10);
     /** Shorter waits rise and fall by chance. */
     private static final long BACKLOG_MILLIS = 250;
-    /** By a relieved server's relapses. */
+
     private static final List<Integer> REST_SECONDS = List.of(0, 100, 300, 600);
     /** The time of what has not happened. */
     private static final long NEVER = Long.MIN_VALUE;
@@ -81,7 +82,7 @@ public final class Surveyor {
     private final Map<String, Long> hostWork = new HashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final Map<Integer, Set<String>> refused = new HashMap<>();
-    // By group, its first member and its leader, and since when.
+    // By group, its first member if that can lead, its leader, and since when.
     private final Map<Integer, List<String>> leads = new HashMap<>();
     private final Map<Integer, Long> settledAt = new HashMap<>();
     /** Whether a report since the last survey may call for a move at once. */
@@ -190,9 +191,15 @@ public final class Surveyor {
         return new RosterRecord.Relieved(step.from(), env.micros(), relapses, overloaded);
     }
 
+    /** A small cluster has no server to spare, so there the first rest is waived. */
+    private static long restNanos(RosterRecord.Relieved relief, RosterState state) {
+        int spells = relief.relapses() + (Layout.leavesHeadroom(state.topology().serversWithDepots()) ? 1 : 0);
+        return SECONDS.toNanos(REST_SECONDS.get(Math.min(spells, REST_SECONDS.size() - 1)));
+    }
+
     /** A processor that could not carry a depot will not soon be faster. */
     private boolean overloaded(RosterRecord.@Nullable Relieved relief) {
-        return relief != null && relief.overloaded() && age(relief) < MINUTES.toNanos(60);
+        return relief != null && relief.overloaded() && age(relief) < 2 * MEMORY_NANOS;
     }
 
     /** Another leader's clock may have been far ahead. */
@@ -230,9 +237,9 @@ public final class Surveyor {
         surveyed.forEach((name, server) -> server.leads().forEach(group -> leaders.put(group, name)));
         Map<Integer, Long> ages = new HashMap<>();
         for (ClusterMap.Group group : state.map().groups()) {
-            // A newcomer can lead only once it has joined.
-            String first = group.moving() ? "" : group.members().getFirst();
-            List<String> lead = List.of(first, leaders.getOrDefault(group.id(), first));
+            String first = group.members().getFirst();
+            boolean able = surveyed.containsKey(first) && !group.joining().contains(first);
+            List<String> lead = List.of(able ? first : "", leaders.getOrDefault(group.id(), first));
             if (!lead.equals(leads.put(group.id(), lead))) {
                 settledAt.put(group.id(), env.nanos());
             }
@@ -265,7 +272,7 @@ public final class Surveyor {
                 vitals.abroadNanos(),
                 server.abroad.quantile(0.375),
                 fresh ? vitals.leads() : List.of(),
-                relief != null && age(relief) < SECONDS.toNanos(REST_SECONDS.get(Math.min(relief.relapses(), 3))),
+                relief != null && age(relief) < restNanos(relief, state),
                 overloaded(relief),
                 // The first moves end its reports, perhaps before all its groups could spare a vote.
                 !server.laggedAt.isEmpty() || sinceWeakMove < MEMORY_NANOS ? server.weakness : "",

@@ -401,6 +401,22 @@ final class PlacementPlannerTest {
         assertThat(plan().steps()).noneMatch(Step::copies);
     }
 
+    /** As on real machines, whose probe was ordinary. */
+    @Test
+    void aNewLeaderThatIsSlowAtItsTurnsIsLeftAtOnceEvenDuringARescue() {
+        abroadNanos = 0;
+        int depot = GRID.depots().getFirst();
+        GRID.depots().forEach(each -> report(each, 55, Survey.NEVER));
+        report(GRID.depots().getLast(), 5, 0);
+        report(depot, 94, Survey.NEVER);
+        settledAges.put(depot, 4_000 * MILLI);
+        delays.remove(GRID.members(depot).get(1));
+
+        assertThat(PlacementPlanner.plan(survey(), false).steps())
+                .singleElement()
+                .matches(step -> step.next().id() == depot && !step.copies());
+    }
+
     @Test
     void aHomeMakesWayForADepotThatComesToItsServer() {
         abroadNanos = 0;
@@ -485,11 +501,11 @@ final class PlacementPlannerTest {
     }
 
     @Test
-    void aServerIsBarredForAnHourForSlowTurnsButNotForWithheldTime() {
+    void aServerIsBarredForSlowTurnsButNotForWithheldTime() {
         int depot = GRID.depots().getFirst();
         report(depot, 90, Survey.NEVER);
         stolen.put(first(depot), 35L);
-        assertThat(plan().steps()).singleElement().matches(step -> step.blame() == PlacementPlanner.Blame.NONE);
+        assertThat(plan().steps()).singleElement().matches(step -> step.blame() == PlacementPlanner.Blame.SLOW);
 
         stolen.clear();
         assertThat(plan().steps()).singleElement().matches(step -> step.blame() == PlacementPlanner.Blame.OVERLOADED);
