@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -69,7 +69,7 @@ final class UnevenProcessorsTest {
 
     /** Its other members are as slow, or lead a depot of their own. */
     @Test
-    void aDepotThatIsBehindIsCopiedToAnIdleServerAndGoesThereInOneStep() {
+    void aDepotThatIsBehindIsCopiedToAnIdleServerAndStopsOverForSecondsAtMost() {
         // Bytes cost little here, or one piece of the copy would silence the leader.
         fleet = new Fleet(SERVERS, 0, 2 * SERVERS, 0, new Capacity(700 * World.MICRO, 10));
         load(30);
@@ -82,18 +82,19 @@ final class UnevenProcessorsTest {
                 .forEach(server -> server.machine().slowProcessor(1, 4));
         fleet.runTo(10);
         slow.machine().slowProcessor(3.5, 3);
-        Set<SimServer> successors = new HashSet<>();
+        List<SimServer> tenths = new ArrayList<>();
         for (int tenth = 0; tenth < 120; tenth++) {
             fleet.world.runFor(100 * World.MILLI);
-            fleet.cluster
-                    .leadingServer(depot())
-                    .filter(server -> server != slow)
-                    .ifPresent(successors::add);
+            fleet.cluster.leadingServer(depot()).filter(server -> server != slow).ifPresent(tenths::add);
         }
 
-        assertThat(successors)
-                .hasSize(1)
-                .noneMatch(server -> members.contains(server.machine().name()));
+        SimServer last = tenths.getLast();
+        assertThat(last).isNotIn(leaders).matches(server -> !members.contains(server.machine().name()));
+        assertThat(tenths.subList(tenths.indexOf(last), tenths.size())).containsOnly(last);
+        assertThat(tenths.subList(0, tenths.indexOf(last)))
+                .hasSizeLessThan(30)
+                .allMatch(server -> server == tenths.getFirst() && leaders.contains(server));
+        assertThat(fleet.depotsLed().values()).containsOnly(1L);
     }
 
     @Test

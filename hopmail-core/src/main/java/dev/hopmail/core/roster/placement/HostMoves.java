@@ -97,8 +97,7 @@ public final class HostMoves {
                     || !survey.knows(source)
                     || !survey.depot(source).hot()
                     || survey.catchingUp(source)
-                    || (standings.large && survey.settledAge(source) < Standings.TRIAL_NANOS)
-                    || standings.sheltering(first(source))) {
+                    || standings.unsettled(source, first(source))) {
                 continue;
             }
             Survey.Depot hot = survey.depot(source);

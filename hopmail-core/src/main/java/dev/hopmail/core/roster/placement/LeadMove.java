@@ -59,7 +59,7 @@ final class LeadMove {
         blamed = late || starved || !from.equals(leader);
     }
 
-    /** Unless a round is {@code due}, only for harm as great as a slow server's. */
+    /** Only great harm moves a lead that has just arrived, or when no round is {@code due}. */
     static Optional<Step> best(Survey survey, Standings standings, MemberMoves members, Group group, boolean due) {
         String first = group.members().getFirst();
         String leader = standings.leader(group);
@@ -71,7 +71,7 @@ final class LeadMove {
                 .distinct()
                 .filter(standings::up)
                 .map(from -> new LeadMove(survey, standings, members, group, from))
-                .filter(move -> move.harm() >= SLOW || (due && !move.content()))
+                .filter(move -> move.harm() >= SLOW || (due && settled && !move.content()))
                 .flatMap(move -> move.best().stream())
                 .findFirst();
     }
@@ -103,13 +103,13 @@ final class LeadMove {
     private Optional<Step> best() {
         Optional<String> heir = group.members().stream()
                 .filter(member -> !member.equals(first) && !group.joining().contains(member) && gain(member) > 0)
-                .max(Comparator.comparing(this::roomy).thenComparingDouble(this::gain));
+                .max(Comparator.comparing(this::ready).thenComparingDouble(this::gain));
         Optional<Step> handover = heir.map(member -> {
             Group next = MemberMoves.placing(group, member, 0);
             next = MemberMoves.placing(next, first, group.members().size() - 1);
             return step(next, Step.LEADER, member.equals(usual) ? "" : usual);
         });
-        return heir.filter(this::roomy).isPresent()
+        return heir.filter(this::ready).isPresent()
                 ? handover
                 : copy(heir.map(this::gain).orElse(0.0)).or(() -> handover);
     }
@@ -161,6 +161,10 @@ final class LeadMove {
     /** Room is a share of the cluster's work, so in a small cluster nobody has any for a depot that does most of it. */
     private boolean roomy(String to) {
         return standings.hasRoom(to, group, 0) || (!standings.large && (standings.gross(from) || to.equals(leader)));
+    }
+
+    private boolean ready(String member) {
+        return roomy(member) && !standings.feeble(member);
     }
 
     /** For a while, beside another depot that keeps up. */

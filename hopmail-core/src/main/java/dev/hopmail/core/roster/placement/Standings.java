@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Topology;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class Standings {
     /** One processor is clearly slower than another if work takes it this many times as long. */
     private static final double SLOWER = 1.4;
     /** A new leader works off a backlog for this long, and so does a district that was dark. */
-    static final long TRIAL_NANOS = SECONDS.toNanos(20);
+    private static final long TRIAL_NANOS = SECONDS.toNanos(20);
     /** A handover or an election shows in the reports within this time. */
     static final long HANDOVER_NANOS = SECONDS.toNanos(3);
     /** A leader may watch its first member for 10 s. One that does not lead after that is not counted on. */
@@ -225,9 +226,10 @@ final class Standings {
         return loadBeside(name, group) + load(group) <= MOST_LOAD * depotsEach;
     }
 
-    /** Whether it leads something that is on its way elsewhere. */
-    boolean sheltering(String name) {
-        return loads.getOrDefault(name, 0) > seated.getOrDefault(name, 0);
+    /** Whether it is too early to judge that depot by how busy its leader is, which is new or has a guest that is to move on. */
+    boolean unsettled(int depot, String leader) {
+        int passing = loads.getOrDefault(leader, 0) - seated.getOrDefault(leader, 0);
+        return large && (survey.settledAge(depot) < TRIAL_NANOS || passing >= NO_DEPOT);
     }
 
     /** Where its lead is to stay: with its first member, unless that is down or has not taken it in time. */
@@ -246,9 +248,10 @@ final class Standings {
         seated.merge(seat(group), sign * seatedLoad(group), Integer::sum);
     }
 
-    /** Nobody makes room for a lead until it has arrived, and has had the chance to move on. A dark depot will soon be empty. */
+    /** Nobody makes room for a lead that has yet to arrive, or for a depot that will soon be empty. Homes had better make way. */
     private int seatedLoad(Group group) {
-        return seat(group).equals(leader(group)) && !dark(group) ? load(group) : 0;
+        boolean stays = seat(group).equals(leader(group)) && !dark(group);
+        return stays ? load(group) / (group.kind() == Kind.HOME ? 2 : 1) : 0;
     }
 
     /** Notes a planned change. */

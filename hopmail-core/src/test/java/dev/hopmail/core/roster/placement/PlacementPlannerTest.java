@@ -491,7 +491,7 @@ final class PlacementPlannerTest {
                 .filter(id -> GRID.members(id).getFirst().equals(stopover.to()))
                 .findAny()
                 .orElseThrow();
-        report(own, 90, Survey.NEVER);
+        report(own, 80, Survey.NEVER);
         assertThat(plan().steps()).noneMatch(step -> step.next().id() == own);
 
         delays.remove(newcomer);
