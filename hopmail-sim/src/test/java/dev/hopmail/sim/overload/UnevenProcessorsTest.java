@@ -85,11 +85,16 @@ final class UnevenProcessorsTest {
         List<SimServer> tenths = new ArrayList<>();
         for (int tenth = 0; tenth < 120; tenth++) {
             fleet.world.runFor(100 * World.MILLI);
-            fleet.cluster.leadingServer(depot()).filter(server -> server != slow).ifPresent(tenths::add);
+            fleet.cluster
+                    .leadingServer(depot())
+                    .filter(server -> server != slow)
+                    .ifPresent(tenths::add);
         }
 
         SimServer last = tenths.getLast();
-        assertThat(last).isNotIn(leaders).matches(server -> !members.contains(server.machine().name()));
+        assertThat(last)
+                .isNotIn(leaders)
+                .matches(server -> !members.contains(server.machine().name()));
         assertThat(tenths.subList(tenths.indexOf(last), tenths.size())).containsOnly(last);
         assertThat(tenths.subList(0, tenths.indexOf(last)))
                 .hasSizeLessThan(30)
