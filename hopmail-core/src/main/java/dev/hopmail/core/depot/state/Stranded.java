@@ -56,16 +56,20 @@ public final class Stranded {
         if (agent.effects.size() == 0 || rules.follows(OldRule.HOPS_OVERTAKE_REFUSALS)) {
             return;
         }
-        EffectRules effects = new EffectRules(rules);
         for (Effects.Pending effect : agent.effects.all().toList()) {
             String why = effect.number() <= through ? why(agent, effect) : null;
-            if (why == null) {
-                continue;
-            } else if (!effect.act().read() && !effect.mayHaveActed() && !rules.follows(OldRule.HOPS_PASS_LOCKS)) {
-                agent.effects.replace(effect.with(false, effect.attempts().stranding(why)));
-            } else {
-                effects.abandon(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), false, why));
+            if (why != null) {
+                refuse(rules, agent, effect, why);
             }
+        }
+    }
+
+    private static void refuse(Rules rules, Resident agent, Effects.Pending effect, String why) {
+        if (effect.act().read() || effect.mayHaveActed() || rules.follows(OldRule.HOPS_PASS_LOCKS)) {
+            new EffectRules(rules)
+                    .abandon(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), false, why));
+        } else {
+            agent.effects.replace(effect.with(false, effect.attempts().stranding(why)));
         }
     }
 }
