@@ -500,18 +500,27 @@ final class LiveTurn implements Turn {
     @Override
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
         String name = WaitNames.checkFree(key.name());
-        boolean marked = RawValues.isMarked(Slice.of(range(key, offset, patch.length)));
+        if (!RawValues.mayGainMark(range(key, offset, patch.length), offset, patch)) {
+            recordPatch(name, offset, patch);
+            return;
+        }
         allOrNothing(() -> {
-            admit(TurnLimits.measureWrite(name, patch));
-            actions.patch(name, offset, patch);
-            Objects.requireNonNull(undo).beforePatch(name, offset, patch.length);
-            changed = true;
-            memory.patch(name, offset, patch, 0, patch.length);
+            recordPatch(name, offset, patch);
             byte[] patched = Objects.requireNonNull(memory.value(name));
-            if (!marked && RawValues.needsMark(patched)) {
+            if (RawValues.needsMark(patched)) {
                 set(key, patched);
             }
         });
+    }
+
+    private void recordPatch(String name, int offset, byte[] patch) {
+        admit(TurnLimits.measureWrite(name, patch));
+        actions.patch(name, offset, patch);
+        if (undo != null) {
+            undo.beforePatch(name, offset, patch.length);
+        }
+        changed = true;
+        memory.patch(name, offset, patch, 0, patch.length);
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {

@@ -23,6 +23,18 @@ public final class RawValues {
         return isMarked(Slice.of(raw)) || (raw.length > 0 && FIRST_OF_JSON.indexOf(raw[0]) >= 0 && mayBeJson(raw));
     }
 
+    /** False if that value has a mark, or if its two ends show that it will need none once it is patched. */
+    public static boolean mayGainMark(byte[] stored, int offset, byte[] patch) {
+        return stored.length > 0
+                && !isMarked(Slice.of(stored))
+                && (FIRST_OF_JSON.indexOf(patchedAt(0, stored, offset, patch)) >= 0
+                        || patchedAt(stored.length - 1, stored, offset, patch) == MARK[MARK.length - 1]);
+    }
+
+    private static byte patchedAt(int at, byte[] stored, int offset, byte[] patch) {
+        return at >= offset && at - offset < patch.length ? patch[at - offset] : stored[at];
+    }
+
     private static boolean mayBeJson(byte[] raw) {
         // The parser refuses by throwing, which costs more than a whole turn. So it sees only what looks like text.
         boolean parsed = raw.length <= MOST_PARSED_BYTES;

@@ -7,9 +7,27 @@ import dev.hopmail.api.json.JsonText;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Arrays;
+import dev.hopmail.core.codec.Slice;
 import org.junit.jupiter.api.Test;
 
 class RawValuesTest {
+    @Test
+    void everyPatchThatCallsForAMarkIsForeseen() {
+        for (byte[] patched : new byte[][] {{'7'}, {'[', '1', ']'}, RawValues.marked(new byte[] {1, 2})}) {
+            assertThat(RawValues.needsMark(patched)).isTrue();
+            for (int from = 0; from < patched.length; from++) {
+                for (int to = from + 1; to <= patched.length; to++) {
+                    byte[] before = patched.clone();
+                    Arrays.fill(before, from, to, (byte) 0);
+                    assertThat(RawValues.mayGainMark(before, from, Arrays.copyOfRange(patched, from, to)))
+                            .isEqualTo(!RawValues.isMarked(Slice.of(before)));
+                }
+            }
+        }
+        assertThat(RawValues.mayGainMark(new byte[4], 1, new byte[] {'7'})).isFalse();
+    }
+
     @Test
     void longTextIsMarkedByItsStartAlone() {
         assertThat(RawValues.needsMark((" ".repeat(5_000) + "x").getBytes(UTF_8)))
