@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.json.JsonText;
+import dev.hopmail.core.codec.Slice;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.Arrays;
-import dev.hopmail.core.codec.Slice;
 import org.junit.jupiter.api.Test;
 
 class RawValuesTest {

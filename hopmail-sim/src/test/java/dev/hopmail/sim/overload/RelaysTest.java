@@ -44,7 +44,7 @@ final class RelaysTest {
         }
 
         Run(int relayServers, int freePackets, int seconds, Consumer<SimCluster> beforeStart) {
-            Tuning tuning = Tuning.DEFAULT.withGathering(80, freePackets).withRouting(0, GAP_MILLIS, relayServers);
+            Tuning tuning = Tuning.DEFAULT.withGathering(80, freePackets, 100).withRouting(0, GAP_MILLIS, relayServers);
             fleet = fleet(SERVERS, DEPOTS, 1, tuning, beforeStart);
             all = fleet.team("all", 10 * DEPOTS, fleet.hosts);
             all.rate(0, 150 * DEPOTS).rate(seconds, 0);
@@ -210,8 +210,9 @@ final class RelaysTest {
     @EnabledIfSystemProperty(named = "mesh.relayMillis", matches = "\\d+")
     void theGridsMesh() {
         int depots = Integer.getInteger("mesh.depots", 140);
-        Tuning tuning =
-                Tuning.DEFAULT.withGathering(80, 3 * depots).withRouting(1, Integer.getInteger("mesh.relayMillis"), 0);
+        Tuning tuning = Tuning.DEFAULT
+                .withGathering(80, 3 * depots, 100)
+                .withRouting(1, Integer.getInteger("mesh.relayMillis"), 0);
         Fleet fleet = fleet(depots * 10 / 7, depots, depots * 2 / 7, tuning, _ -> {});
         fleet.cluster.servers().forEach(server -> fleet.cluster.network().lengthen(server.machine(), World.MILLI));
         Team all = fleet.team("all", 30 * depots, fleet.hosts);
