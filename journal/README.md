@@ -112,6 +112,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Leaving a starved leader](stopovers.md) |
 | | [Briefing a successor](briefing.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
+| | [A leader with time to spare shortens its gaps](shrinking-gaps.md) |
 | | [How few servers carry the fleet](fewest-servers.md) |
 | | [Sharing an overload](sharing-overload.md) |
 | | [The transport](transport.md) |

@@ -20,6 +20,7 @@ The figures are the longest wait in ms, from the fifth second on. Each is one de
 Gaps that were always threefold took a fit leader from 0.83 busy to 0.60, and its median from 23 ms to 52.
 
 The product stretches at 85%, and also while hosts hold timers, as after a handover. In `WeakLeaderTest` the longest wait falls from 3,976 ms to 433.
+[A smooth rule](shrinking-gaps.md) has since replaced its fixed steps.
 So a leader bears a machine about a third slower than before. Past that the messages themselves are too much, and the leader must move.
 
 ## Limits
