@@ -57,6 +57,28 @@ Its threads also have a lower priority. These runs squeezed the server onto two 
 
 A safepoint holds up every real thread, so the lowest priority lost.
 
+## On 100 servers
+
+`worst-week.toml` ran once at `b8a685b99`, which also has a faster briefing, shorter gaps and a new planner. Of 91 rehearsals 72 finished, most in 15 to 20 s.
+Nine stopped as short of CPU, eight for a recovery, and two for a lead. All but one were over 12 s before the warm-up ended.
+After the black start at 246 s, the first finished at 279 s, and half by 292.
+
+Outside the faults, ten takeovers by servers that had never led had a median of 32 late messages, against about 8,000 before. The worst three had 480, 1,056 and 2,048.
+Seventeen by servers that had led had a median of 160.
+
+## Half as long
+
+These are three alternating runs of `experiments/handover/run` at `b8a685b99`. The machine withheld much time in the first, and some in three others.
+
+| Turns | It lasts, s | Its CPU, s | Late messages | Added to p99.9, ms | The same for a warm successor |
+|---|---|---|---|---|---|
+| **110,000** | 19 to 24 | 17 to 21 | 34, 1, 2 | 174, 104, 137 | 150, 115, 95 |
+| 55,000 | 11 to 16 | 10 to 13 | 0, 2, 0 | 114, 130, 115 | 107, 108, 119 |
+
+One machine cannot tell them apart. The longer stays, since only it has run on a fleet, whose leaders have 69 peers and not five. `Understudy.TURNS_IN_A_SCENE` at 5,000 gives the shorter.
+
+**The goal of 100 ms is missed here, by warm successors too.** Shorter gaps have since taken 30 to 40 ms off the calm p99.9, which the figure is counted from.
+
 ## What it costs
 
 | | |
