@@ -12,3 +12,4 @@ The workload's own size, 151 machines, is the smallest at which 0.7.0's figures 
 3. Why does a hop of 16 MiB take 1 to 3.6 s on a fleet, and 0.2 on one machine? It needs real lines, but not many: 10 servers.
 4. Do shorter gaps pay where a packet costs 60 µs? Settings take turns within the second run.
 5. Does a higher priority for a server's own threads shorten their wait for a core? Every other server has it in the second run.
+6. Does the planner now leave a slow processor, which set the second run's tail? The third run has no switches, so it also gives the figures of the whole.
