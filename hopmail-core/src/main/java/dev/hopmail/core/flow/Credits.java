@@ -163,6 +163,11 @@ public final class Credits<S> {
         calm = Math.min(1, calm + Math.min(nanos, 2 * DECAY_INTERVAL_NANOS) / RECOVERY_NANOS);
     }
 
+    /** Whether work has had to wait for the leader in the last few seconds. */
+    public boolean behind() {
+        return calm < 1;
+    }
+
     /** Any grant above 0 lets one small letter through, so no sender starves. */
     public int grantTo(S sender) {
         Account account = accounts.get(sender);

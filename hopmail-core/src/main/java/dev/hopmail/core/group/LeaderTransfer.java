@@ -264,7 +264,8 @@ final class LeaderTransfer {
             return Tenure.Wait.SHORT;
         }
         // A backlog on a server with two depots would only grow.
-        return service.behind() && !leadsAnotherDepot(context.server()) ? Tenure.Wait.BEHIND : Tenure.Wait.USUAL;
+        boolean behind = service.behind() || leaders.behind();
+        return behind && !leadsAnotherDepot(context.server()) ? Tenure.Wait.BEHIND : Tenure.Wait.USUAL;
     }
 
     void handOverTo(String member) {

@@ -261,6 +261,11 @@ final class Leaders {
         credits.asked(group, bytes, context.env().nanos());
     }
 
+    /** Whether the other groups' mail has lately come faster than this leader takes it. */
+    boolean behind() {
+        return credits.behind();
+    }
+
     int grantTo(int group) {
         return credits.grantTo(group);
     }
