@@ -59,10 +59,13 @@ The longest step was the successor's growing of its hints, at 11 to 14 ms, apart
 | The roster's choice need never wait | A server that was starved for 2 s in 6 then got the lead back twice. So one that was lately slow or silent still waits |
 | Tell hosts of a newcomer at once | No gain. A member turns hosts away until it has its copy, and they try again at their next beat. So a newcomer waits up to 400 ms, while mail flows |
 | Have clients repeat their calls when a leader ends | Not built. A busy client's worst call took about 30 ms with or without a handover, since its next call finds the new leader. A lone call waits 125 ms |
+| A leader that leaves for gross stalls should wait for no answers | It left about 25 ms sooner, of 1,800, over ten seeds. Left out |
 | Standby links for every follower | Not built. A follower's word now mends a wrong guess in one round trip |
 | A book and hints for the heir, ahead of a failure | Not built. It would need all bulletins twice, and up to 48 MiB for each depot that a server is heir to |
 
-## On the fleet
+## On real machines
+
+Among six depots on one machine, the briefing alone did not lower a handover's tail: it added 306 to 367 ms, against 275 to 356, in three runs each. Cold code sets that.
 
 In one run of `worst-week.toml` on 100 servers, most moves to a member took 0.3 to 1.1 s from the planner's decision to the new leader, against 2.7 to 3.7 before. Those from leaders with a quarter of their time withheld mostly took 0.7 to 1.0 s,
 which suggests that they used the whole 800 ms. So the limit is now 600, and the server's log says how far each briefing came. That has not been measured. A move to a newcomer took 1 to 12 s with its copy.
@@ -86,3 +89,4 @@ In a run of `worst-week.toml` on 100 servers, these many seconds passed from a s
 
 68 of 70 depots had only one leader in that time. Homes have little to replay, so their row is probably the start and the handshakes, and the depots' further seconds the replay in cold code. That was not profiled.
 A lead that an election has put on a crowded or cold server of a large cluster now goes back after 1 s, where it waited 10 to 30.
+Otherwise the wait of 30 s, which was for a depot whose timers are held, now also applies while other groups' mail waits. `FanInTest` had met a hand-back in the middle of such a backlog.
