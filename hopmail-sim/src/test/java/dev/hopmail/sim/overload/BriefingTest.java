@@ -45,7 +45,7 @@ final class BriefingTest {
 
         assertThat(grid.leader(depot)).isSameAs(heir);
         assertThat(cost.toLead()).isLessThan(500);
-        assertThat(cost.briefedKib()).isGreaterThan(14L * HINTS >> 10);
+        assertThat(cost.briefedKib()).isGreaterThan(14L * HINTS / 1_024);
         assertThat(cost.pages()).isZero();
         assertThat(cost.late()).isZero();
     }
@@ -58,7 +58,7 @@ final class BriefingTest {
 
         assertThat(newcomer).containsExactly(grid.leader(depot));
         assertThat(cost.toLead()).isLessThan(1_000);
-        assertThat(cost.briefedKib()).isGreaterThan(14L * HINTS >> 10);
+        assertThat(cost.briefedKib()).isGreaterThan(14L * HINTS / 1_024);
         assertThat(cost.late()).isZero();
     }
 
