@@ -147,15 +147,14 @@ public final class Balancer {
                     && context.env().levels().has(Feature.MOVES_BY_ROOM)) {
                 decision.records.add(new RosterRecord.Shunned(step.from(), decision.micros));
             }
+        }
+        if (!step.next().members().contains(step.from())) {
             // An added server would be given another member for each that it loses.
             Shares.end(decision, step.from(), "it gets no more, since " + step.why());
         }
         context.event("placement", step.from(), step.action() + ": " + detail);
-        String displaced = decision.state.balance.displaced.getOrDefault(id, "");
-        if (step.owed() != null && !step.owed().equals(displaced)) {
-            decision.records.add(new RosterRecord.Displaced(id, step.owed()));
-        }
         if (step.owed() != null) {
+            decision.records.add(new RosterRecord.Displaced(id, step.owed()));
             surveyor.changing(id);
         }
         if (step.blame() != PlacementPlanner.Blame.NONE) {

@@ -5,6 +5,7 @@ import dev.hopmail.core.roster.placement.PlacementPlanner.Blame;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * so no lead swings. See journal/one-rule-for-leaders.md.
  */
 final class LeadMove {
+    private static final int A_DEPOT = 100;
     private static final double HANDOVER_PRICE = 0.75;
     /** For making the map agree with an election. */
     private static final double ORDER_PRICE = 0.25;
@@ -101,15 +103,13 @@ final class LeadMove {
 
     /** A copy takes seconds, so a member that has room comes before any other server. */
     private Optional<Step> best() {
+        Predicate<String> ready = member -> roomy(member) && !standings.feeble(member);
         Optional<String> heir = group.members().stream()
                 .filter(member -> !member.equals(first) && !group.joining().contains(member) && gain(member) > 0)
-                .max(Comparator.comparing(this::ready).thenComparingDouble(this::gain));
-        Optional<Step> handover = heir.map(member -> {
-            Group next = MemberMoves.placing(group, member, 0);
-            next = MemberMoves.placing(next, first, group.members().size() - 1);
-            return step(next, Step.LEADER, member.equals(usual) ? "" : usual);
-        });
-        return heir.filter(this::ready).isPresent()
+                .max(Comparator.comparing(ready::test).thenComparingDouble(this::gain));
+        Group demoted = MemberMoves.placing(group, first, first, group.members().size() - 1);
+        Optional<Step> handover = heir.map(to -> step(MemberMoves.placing(demoted, to, to, 0), Step.LEADER));
+        return heir.filter(ready).isPresent()
                 ? handover
                 : copy(heir.map(this::gain).orElse(0.0)).or(() -> handover);
     }
@@ -132,7 +132,7 @@ final class LeadMove {
                 .orElse(usual);
         Comparator<String> best = Comparator.comparingLong(server -> -Math.round(gain(server) / DOUBT));
         return members.newcomer(group, old, 0, server -> gain(server) > toBeat, best)
-                .map(to -> step(MemberMoves.replacing(group, old, to, 0), Step.MEMBER, old.equals(usual) ? "" : usual));
+                .map(to -> step(MemberMoves.placing(group, old, to, 0), Step.MEMBER));
     }
 
     private double gain(String to) {
@@ -142,7 +142,9 @@ final class LeadMove {
         // Without proof against this server's processor, another's counts only as far as it is worse.
         double handicap = Math.max(1, standings.handicap(to) / (blamed ? 1 : standings.handicap(from)));
         double crowding = standings.crowding(standings.loadBeside(to, group) * (100 + Standings.SLACK) / 100, group);
-        if (!blamed && standings.loadBeside(to, group) >= Standings.NO_DEPOT && standings.holdsTwo(from, group)) {
+        if (!blamed
+                && standings.loadBeside(to, group) >= Standings.NO_DEPOT
+                && beside() < 2 * A_DEPOT - Standings.SLACK) {
             // Changing one neighbour for another gains too little to be sure of.
             crowding = Math.max(crowding, harm());
         }
@@ -163,13 +165,10 @@ final class LeadMove {
         return standings.hasRoom(to, group, 0) || (!standings.large && (standings.gross(from) || to.equals(leader)));
     }
 
-    private boolean ready(String member) {
-        return roomy(member) && !standings.feeble(member);
-    }
-
     /** For a while, beside another depot that keeps up. */
     private boolean shelters(String to) {
-        return standings.holdsTwo(to, group)
+        return standings.large
+                && standings.hasRoom(to, group, -A_DEPOT)
                 && standings.server(to).leads().stream().noneMatch(id -> id != group.id() && survey.behind(id));
     }
 
@@ -206,7 +205,7 @@ final class LeadMove {
     }
 
     /** A slow server has to rest, since spells come back, and it may look quick only because it leads nothing. */
-    private Step step(Group next, String action, String owed) {
+    private Step step(Group next, String action) {
         String to = next.members().getFirst();
         boolean slower = handicap() > 2 * standings.handicap(to);
         Blame blame = turns > 0 ? Blame.OVERLOADED : relieves(to) || slower ? Blame.SLOW : Blame.NONE;
@@ -221,6 +220,7 @@ final class LeadMove {
         } else if (beside() > standings.loadBeside(to, group)) {
             why = from + " leads " + beside() + "% of a depot's load besides";
         }
+        String owed = to.equals(usual) || !next.members().contains(usual) ? "" : usual;
         return new Step(next, action, from, to, why, owed, blame);
     }
 }

@@ -131,7 +131,7 @@ final class MemberMoves {
                 .skip(2)
                 .filter(fit)
                 .findFirst()
-                .map(member -> new Step(placing(group, member, 1), "choose heir", heir, member, why, null, Blame.NONE))
+                .map(to -> new Step(placing(group, to, to, 1), "choose heir", heir, to, why, null, Blame.NONE))
                 .or(() -> waits ? Optional.empty() : replace(group, heir, 1, fit.and(idle), Step.MEMBER, why));
         step.ifPresent(chosen -> inherit(chosen.to(), group));
         return step;
@@ -154,17 +154,11 @@ final class MemberMoves {
         inherited.merge(List.of(topology.regionOf(group.id()), server), standings.load(group), Integer::sum);
     }
 
-    static Group placing(Group group, String member, int place) {
-        List<String> members = new ArrayList<>(group.members());
-        members.remove(member);
-        members.add(place, member);
-        return group.movingTo(List.copyOf(members));
-    }
-
-    static Group replacing(Group group, String old, String newcomer, int place) {
+    /** With that server in that place, for the old one, which may be itself. */
+    static Group placing(Group group, String old, String server, int place) {
         List<String> members = new ArrayList<>(group.members());
         members.remove(old);
-        members.add(place, newcomer);
+        members.add(place, server);
         return group.movingTo(List.copyOf(members));
     }
 
@@ -177,7 +171,7 @@ final class MemberMoves {
                 .thenComparing(name -> toLead && standings.loadBeside(name, group) >= Standings.NO_DEPOT);
         String owed = place == 0 ? "" : null;
         return newcomer(group, old, place, wanted, best)
-                .map(to -> new Step(replacing(group, old, to, place), action, old, to, why, owed, Blame.NONE));
+                .map(to -> new Step(placing(group, old, to, place), action, old, to, why, owed, Blame.NONE));
     }
 
     /**

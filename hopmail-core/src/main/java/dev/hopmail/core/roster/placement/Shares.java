@@ -50,7 +50,6 @@ public final class Shares {
             if (map.revokedServers().contains(name)) {
                 decision.records.add(new RosterRecord.Owed(name, false));
             } else if (up.contains(name)) {
-
                 if (movesTo(servers.server(name)).stream().anyMatch(move -> start(move, rules))
                         || foundDepotOn(name, up)) {
                     return;

@@ -28,8 +28,6 @@ final class Standings {
     private static final double LOAD_POWER = 2.5;
     private static final double STOLEN_POWER = 7.5;
 
-    /** Two depots. A small cluster has no idle server, so there that is every server's room. */
-    private static final int MOST_LOAD = 250;
     /** One processor is clearly slower than another if work takes it this many times as long. */
     private static final double SLOWER = 1.4;
     /** A new leader works off a backlog for this long, and so does a district that was dark. */
@@ -39,6 +37,7 @@ final class Standings {
     /** A leader may watch its first member for 10 s. One that does not lead after that is not counted on. */
     private static final long PATIENCE_NANOS = SECONDS.toNanos(13);
 
+    private static final long RESCUED_NANOS = SECONDS.toNanos(10);
     private static final long QUEUE_NANOS = 20_000_000;
     /** All homes together, in percent of all depots. */
     private static final int HOMES_LOAD = 7;
@@ -97,29 +96,29 @@ final class Standings {
                 .filter(id -> !topology.district(id).isEmpty())
                 .count();
         depotsEach = Math.max(1, depots / Math.max(1, servers));
-        capacity = (int) ((large ? 150 : MOST_LOAD) * depotsEach);
+        // A small cluster has no idle server, so there a server must be able to lead for two.
+        capacity = (int) ((large ? 150 : 250) * depotsEach);
         long allWork =
                 survey.depots().values().stream().mapToLong(Survey.Depot::work).sum();
         survey.servers().forEach((name, server) -> server.leads().forEach(group -> leaders.put(group, name)));
         for (Group group : topology.map().groups()) {
+            Survey.Depot depot = survey.depots().get(group.id());
             // Half by its hosts, since a district that is idle now will not always be.
             double hosts = (double) topology.district(group.id()).size()
                     / Math.max(1, topology.map().hosts().size());
-            double work = allWork > 0 && survey.depots().containsKey(group.id())
-                    ? (double) survey.depot(group.id()).work() / allWork
-                    : hosts;
+            double work = allWork > 0 && depot != null ? (double) depot.work() / allWork : hosts;
             double load = switch (group.kind()) {
                 case DEPOT -> 50 * depots * (hosts + work);
                 case HOME -> HOMES_LOAD * depots / topology.homes().size();
                 case ROSTER -> 0;
             };
-            boolean idle = survey.emptied(group.id());
+            boolean idle = depot != null && depot.dark() && depot.darkenedAge() > RESCUED_NANOS;
             groupLoads.put(group.id(), idle ? 1 : (int) Math.max(1, Math.round(load)));
             count(group, 1);
         }
         double[] depotsCosts = survey.depots().values().stream()
                 .filter(depot -> depot.current() && depot.turns() > 0)
-                .mapToDouble(Standings::busyPerTurn)
+                .mapToDouble(depot -> (double) depot.busy() / depot.turns())
                 .sorted()
                 .toArray();
         busyPerTurn = depotsCosts.length == 0 ? 0 : depotsCosts[depotsCosts.length / 2];
@@ -144,10 +143,6 @@ final class Standings {
                 .sorted()
                 .toArray();
         return 2 * sorted.length > survey.servers().size() ? sorted[(int) (sorted.length * share)] : Survey.UNMEASURED;
-    }
-
-    private static double busyPerTurn(Survey.Depot depot) {
-        return (double) depot.busy() / Math.max(1, depot.turns());
     }
 
     /** How many times as long as that it takes for the same work, or 1. */
@@ -179,8 +174,8 @@ final class Standings {
                 && Math.min(depot.darkenedAge(), depot.outageAge()) > TRIAL_NANOS
                 && loadBeside(leader, group) < NO_DEPOT
                 && depot.overloadAge() > MemberMoves.LOAN_NANOS;
-        double cost = telling && !starved(leader) ? busyPerTurn(depot) / busyPerTurn / slowedBy(stolen(leader)) : 0;
-        return cost > SLOWER * probe(leader, medianProbeNanos) ? cost : 0;
+        double cost = depot.busy() / (depot.turns() * busyPerTurn * slowedBy(stolen(leader)));
+        return telling && !starved(leader) && cost > SLOWER * probe(leader, medianProbeNanos) ? cost : 0;
     }
 
     /** How many times the median server's harm its processor may do to mail, by the worst that it has lately shown. */
@@ -219,11 +214,6 @@ final class Standings {
     /** Whether much of its time has been withheld for seconds. */
     boolean starved(String name) {
         return measured(name) && server(name).stolenNowPercent() > Math.max(MUCH_STOLEN, 2 * medianStolen);
-    }
-
-    /** Whether that server would have no more than two depots' load with that group. */
-    boolean holdsTwo(String name, Group group) {
-        return loadBeside(name, group) + load(group) <= MOST_LOAD * depotsEach;
     }
 
     /** Whether it is too early to judge that depot by how busy its leader is, which is new or has a guest that is to move on. */
@@ -403,10 +393,10 @@ final class Standings {
     /** The measured servers, the quickest first. */
     List<ServerAnswer.Standing> ranking() {
         List<ServerAnswer.Standing> ranking = new ArrayList<>();
-        for (String name : survey.servers().keySet().stream()
-                .filter(this::measured)
-                .sorted(Comparator.comparingLong(name -> server(name).lastingNanos()))
-                .toList()) {
+        List<String> names = new ArrayList<>(survey.servers().keySet());
+        names.removeIf(name -> !measured(name));
+        names.sort(Comparator.comparingLong(name -> server(name).lastingNanos()));
+        for (String name : names) {
             int load = loads.getOrDefault(name, 0);
             int room = sound(name) && !feeble(name) ? Math.max(0, capacity - load) : 0;
             ranking.add(new ServerAnswer.Standing(

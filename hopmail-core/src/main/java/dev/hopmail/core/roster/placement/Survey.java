@@ -147,11 +147,6 @@ public record Survey(
         return knows(id) && depot(id).catchingUp();
     }
 
-    /** Whether its agents have had the time to be rescued. */
-    boolean emptied(int id) {
-        return depots.containsKey(id) && depot(id).dark() && depot(id).darkenedAge() > RESCUE_NANOS / 3;
-    }
-
     long settledAge(int group) {
         return settledAges.getOrDefault(group, NEVER);
     }
