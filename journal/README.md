@@ -110,6 +110,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Where the grid's time goes](where-time-goes.md) |
 | | [The worst week, on 100 servers](worst-week.md) |
 | | [Leaving a starved leader](stopovers.md) |
+| | [One rule for leaders](one-rule-for-leaders.md) |
 | | [Briefing a successor](briefing.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
 | | [A leader with time to spare shortens its gaps](shrinking-gaps.md) |

@@ -1,5 +1,7 @@
 # One planner places leaders
 
+[One rule](one-rule-for-leaders.md) has since replaced the remedies that move a lead.
+
 ## The problem
 
 In the grid's runs on 200 servers, a tenth of the machines had a third of their processor withheld. Three controllers answered that, and none knew of the others.

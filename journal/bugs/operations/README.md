@@ -4,6 +4,7 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 
 - [A backlog held a command up, and let a message outrun its blame](backlog-outruns-blame.md)
 - [A bad canary widened while its paused agent moved between depots](canary-misses-moving-agent.md)
+- [A black start cost sound servers their members for a day](black-start-shuns-sound-servers.md)
 - [A broadcast that the old code rejected could withdraw a canary](rejected-broadcast-withdraws-canary.md)
 - [A bug in the planner would have ended a server](planner-bug-ends-server.md)
 - [A burst of orders took minutes, and a drain acted after a later undrain](parallel-roster-orders.md)
@@ -18,6 +19,7 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [A copy's own queue unseated its leader](copy-unseats-its-leader.md)
 - [A deploy took a namesake for a step's context](deploy-takes-namesake-for-same-context.md)
 - [A deployed type was refused for good](new-type-refused-after-deploy.md)
+- [A depot was copied to one server after another](depot-is-copied-again-and-again.md)
 - [A district that had not formed was moved, and never formed](stale-formed-moves-unformed-group.md)
 - [A down host's move waited five minutes under a new leader](down-hosts-move-waits-under-new-leader.md)
 - [A drain crawled where few of the map's hosts ran](drain-misses-few-running-hosts.md)

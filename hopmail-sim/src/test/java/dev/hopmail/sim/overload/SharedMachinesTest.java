@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * Measures the planner on a model of shared machines, for {@code -Dminutes=2} or more. A leader is about 60% busy, and is slowed by
+ * Measures the planner on a model of shared machines, for {@code -Dminutes=2} or more. A leader is slowed by
  * what else its server leads and by withheld time. See journal/one-rule-for-leaders.md.
  */
 @EnabledIfSystemProperty(named = "minutes", matches = ".+")
@@ -30,7 +30,7 @@ final class SharedMachinesTest {
 
     private final Fleet fleet = new Fleet(SERVERS, 0, 2 * SERVERS, 0, new Capacity(700 * World.MICRO, 10));
     private final Team all =
-            fleet.team("all", 10 * SERVERS, fleet.hosts).rate(0, Integer.getInteger("rate", 15) * SERVERS);
+            fleet.team("all", 10 * SERVERS, fleet.hosts).rate(0, Integer.getInteger("rate", 24) * SERVERS);
     private final SplittableRandom random = new SplittableRandom(Long.getLong("rig.seed", 1));
     private final Map<SimServer, Integer> withheld = new HashMap<>();
     private double starvedSeconds;

@@ -70,7 +70,7 @@ final class WithheldTimeTest {
         IntStream.range(0, 200)
                 .filter(step -> step % 30 < 14)
                 .forEach(step -> fleet.world.after(
-                        step * 10 * World.MILLI, () -> leader.thread().stall(20 * World.MILLI)));
+                        step * 10L * World.MILLI, () -> leader.thread().stall(20 * World.MILLI)));
 
         assertThat(successors(2)).singleElement().isNotIn(leaders);
     }
