@@ -235,3 +235,7 @@ In the calm minute 12 servers had over a core withheld at a time, and 0.6 of the
   One depot in 140 that is behind for a seventh of the time already sets the p99.9.
 - **A blackout leaves no room.** It leaves 160 servers for 140 depots, whose load has grown by a quarter. A group with a dark member is not given a new one, since it has no vote to spare. So some servers lead two depots until the region returns.
 - **The typical message spends about 45 ms in gaps,** which is the price of halving its packets. So it cannot come within twice the floor while packets cost 60 µs each.
+
+## The question of the fifth run
+
+[Half of the grid](worst-week.md) now hands a depot over cheaply, and holds hops into a dark region. Does the whole grid's blackout, which leaves 160 servers for 140 depots, now end in 10 s and spare its bystanders?
