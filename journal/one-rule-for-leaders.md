@@ -68,6 +68,10 @@ The rule ran in the worst week together with the round's other changes, so no ga
 
 The simulator showed one more. The roster left a starved server, and its new leader judged nobody for 9 s. The roster now stays, and a new one judges withheld time from its third report.
 
+The next run had those changes, on other machines. No slow server stayed for a minute, and bystanders' p99.9 was 1.6 s with a region cut off, against 2.2 and 3.5 in the two runs before.
+The longest calm waits were still 1.1 to 3.8 s. **After the black start the last server caught up in 48 s, as before the rule, against 31 in the run between.** That counts each server's last second with 500 late messages, in a window of 50 s.
+The two servers with most late mail there had each been given a second depot by the planner. One move went by a probe of 9.6 times the median, from the first seconds of a process.
+
 ## Wrong guesses
 
 - **One rule would be much shorter.** Its first version was 130 lines longer than the remedies. Placement now has 2,475 lines against 2,478, with the reports of late mail and falling backlogs that it lacked.
