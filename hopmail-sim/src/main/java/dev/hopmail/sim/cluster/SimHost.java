@@ -46,8 +46,8 @@ public final class SimHost {
 
     private final List<String> confirmed = new ArrayList<>();
     private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
-    /** On its disk, as a real host has them: its seeds, and each server that its depot has had since. */
-    private final CopyOnWriteArrayList<String> knownServers = new CopyOnWriteArrayList<>();
+    /** On its disk, as a real host has them: the servers that its depot last had, beyond its seeds. */
+    private List<String> savedServers = List.of();
 
     private ByteBuffer box = ByteBuffer.allocate(0);
     private List<HostFrame.Crashed> lastCrash = List.of();
@@ -224,7 +224,8 @@ public final class SimHost {
     private void begin(SimProcess process, List<Long> ended, CommandStore store, SpoolDisk folder) {
         SimNode node = process.newNode(Link.SUPERVISOR);
         box = ByteBuffer.allocate(BOX_BYTES);
-        knownServers.addAllAbsent(cluster.seeds());
+        CopyOnWriteArrayList<String> knownServers = new CopyOnWriteArrayList<>(cluster.seeds());
+        knownServers.addAllAbsent(savedServers);
         host = new Host(
                 node,
                 machine.name(),
@@ -242,7 +243,14 @@ public final class SimHost {
         lastCrash = List.of();
         boots.add(host.boot());
         node.run(host);
-        host.onDistrict(district -> district.members().forEach(server -> knownServers.addIfAbsent(server.address())));
+        host.onDistrict(district -> {
+            List<String> beyondSeeds = district.members().stream()
+                    .map(ClusterMap.Server::address)
+                    .filter(address -> !cluster.seeds().contains(address))
+                    .toList();
+            knownServers.addAllAbsent(beyondSeeds);
+            savedServers = savedServers.containsAll(beyondSeeds) ? savedServers : beyondSeeds;
+        });
         if (metered) {
             host.meter();
         }

@@ -693,6 +693,19 @@ final class SpoolTest {
         assertThat(delivered().stream().filter(line -> !line.startsWith("gap"))).containsExactly("on", "off", "on");
     }
 
+    /** This rig's hosts never describe themselves to the roster. {@link FirstEventsTest} has those that do. */
+    @KnownIssue
+    void anAgentThatHasHadNoEventHearsOfADiskOfWhichTheRosterNeverHeard() {
+        Runnable mend = cut();
+        reportAndSync(1);
+        restart(rig.cluster.host(HOST)::loseDisk);
+        reportAndSync(1);
+        mend.run();
+        List<String> diary = everything();
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("gap 0", event(1)));
+    }
+
     @Test
     void aRepeatWithoutATimeIsKnownAfterItsSpoolWasLost() {
         rig.runSeconds(1);

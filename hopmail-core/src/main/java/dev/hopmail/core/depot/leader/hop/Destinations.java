@@ -189,12 +189,7 @@ final class Destinations {
             }
             if (host.depot() != context.group() && lineTo(host).freeBytes() < agent.footprint()) {
                 widest = widest == null || wider(lineTo(host), lineTo(widest)) ? host : widest;
-            } else if (shunned(host)
-                    || isBehind(host)
-                    || !shipper.welcomesHop(host.depot())
-                    || (Boolean.getBoolean("spare")
-                            && host.depot() != context.group()
-                            && context.grantFrom(host.depot()).hops() < Grant.PARCELS)) {
+            } else if (shunned(host) || isBehind(host) || !shipper.welcomesHop(host.depot())) {
                 lastResort = host;
             } else if (first == null) {
                 first = host;
