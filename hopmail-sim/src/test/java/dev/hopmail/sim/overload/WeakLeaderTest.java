@@ -8,7 +8,8 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader whose packets are most of its work, on a machine that turns slow. */
 final class WeakLeaderTest {
@@ -17,8 +18,9 @@ final class WeakLeaderTest {
 
     private static final int HOSTS_EACH = 36;
 
-    @Test
-    void itSendsFewerPacketsBeforeItMakesTimersWait() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 33})
+    void itSendsFewerPacketsBeforeItMakesTimersWait(int leastGapPercent) {
         Fleet fleet = new Fleet(
                 3,
                 1,
@@ -26,7 +28,7 @@ final class WeakLeaderTest {
                 HOSTS_EACH,
                 Capacity.UNLIMITED,
                 SimServer.AMPLE_MEMORY,
-                Tuning.DEFAULT.withGathering(80, 750, 100));
+                Tuning.DEFAULT.withGathering(80, 750, leastGapPercent));
         Team all = fleet.team("all", 10 * fleet.hosts.size(), fleet.hosts);
         all.relays = 1;
         all.rate(0, 40 * fleet.hosts.size()).rate(22, 0);
@@ -53,6 +55,6 @@ final class WeakLeaderTest {
         new FlowChecks(fleet).drainsBy(24);
         assertThat(fleet.traffic.worst(all, 3, 9)).isLessThan(1_000);
         assertThat(stretchedGap).isGreaterThan(2 * usualGap);
-        assertThat(gap.get()).isEqualTo(usualGap);
+        assertThat(gap.get()).isBetween(usualGap * leastGapPercent / 100, usualGap);
     }
 }
