@@ -61,3 +61,27 @@ The changes were read up to `403f1cab`. There, 798 of the station's first 800 se
 |---|---|
 | 398 | An event comes after one of a later tick. The loosened check passed that |
 | 648 | Two events never come, and gaps stand in their place. With sound disks the check allows that only for events that have an equal |
+
+## Changes since `d2eb09bd`
+
+Another model that wrote none of these read them. Nobody else has checked its repairs. It ran no fault script and no mutant.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `judge_spools.py` | **Weaker**, by design, and narrowed | A gap before an agent's first event, after an upgrade. The manual promises that only of a host that has run 0.7.0, so one that is added later has lost the excuse. The older excuse for a killed host covers nearly every host anyway |
+| `SimHost` | **Weaker**, now mended | It never forgot a server. A real host saves only its depot's last ones, and so does this one now |
+| `StationSimulation` | Stricter | Nothing. An event may be late only once a spool was emptied, and order within a tick is checked |
+| `SpoolTest` | **Weaker**, now mended | The expected failure for a disk of which the roster never heard was deleted, though that issue is still known. It is back. Two others became tests with exact results |
+| `GatheringTest`, `RelaysTest`, `WeakLeaderTest` | **Weaker**, partly mended | They turn short gaps off, which are on by default. With them on, each fails one check narrowly: 50.1% of the packets for under 50%, a delay of 76 ms where its scene needs 80, and a gap that ends shorter than it began. `WeakLeaderTest` now runs both ways |
+| `UnevenProcessorsTest` | **Weaker**, by design | One stopover of under 3 s. It now also demands one depot on each server at the end |
+| `PlacementPlannerTest`: a round's budget | **Weaker**, by design | 25 changes of which 12 are copies. A copy had counted twice. The manual says so |
+| The same: slow processors | **Weaker**, by design | One keeps its depot until mail is late, and only its turns can bar it. No test asks any more whether an heir could carry a surge, since that rule went |
+| The same: a shelter's own depot | **Weaker**, and its name does not say so | Its load fell from 90% to 80%. At 90% the shelter's own depot now moves during the copy, since that counts as late mail |
+| The same: passing slowness, and starved members | Slightly **weaker** | Heirs may be put in another order, and homes may move in the same round. Still nothing is copied |
+| `RandomSurveysTest`, `OneVerdictTest`, `WireTest`, `dead-restore-returns-through-emptied-server` | As strict or stricter | Nothing. The script's body has moved to `lib/`, and `WireTest`'s old scene to a test of its own |
+| `WithheldTimeTest`, `PlannerTest`, `StepsTest`, `faults/known.txt` | Stricter | Nothing |
+| Mutants | As strict | Nothing. One has moved to another test, and a new one has taken its place |
+| The other rigs and tests | As strict | Nothing. They gained cases, arguments or another address range |
+
+The record check failed on `18d3a575` with seed 84117, on three cores where it needs seven. Only progress was broken: after `handler_exits` an innocent agent had lost six hosts in a row, and rested for 135 s.
+The run ended before its restore. On the same cores `d2eb09bd` was late after the same episode, and recovered after 168 s.
