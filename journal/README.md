@@ -114,6 +114,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Briefing a successor](briefing.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
 | | [A leader with time to spare shortens its gaps](shrinking-gaps.md) |
+| | [Hosts' sockets on another thread: a design](sockets-off-the-leader.md) |
 | | [How few servers carry the fleet](fewest-servers.md) |
 | | [Sharing an overload](sharing-overload.md) |
 | | [The transport](transport.md) |
@@ -150,6 +151,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | **Correctness** | [One file for each bug, by subject](bugs/README.md) |
 | | [What the fixes cost together](cost-of-fixes.md) |
 | | [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) |
+| | [What the fixes of 0.8.0 cost](cost-of-fixes-0.8.0.md) |
 | | [Leads that are still open in 0.6.0](leads-0.6.0.md) |
 | | [Rollbacks that nothing can detect](undetectable-rollbacks.md) |
 | | [Waiting for an operator](waiting-for-an-operator.md) |
