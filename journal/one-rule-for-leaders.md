@@ -71,6 +71,7 @@ The simulator showed one more. The roster left a starved server, and its new lea
 The next run had those changes, on other machines. No slow server stayed for a minute, and bystanders' p99.9 was 1.6 s with a region cut off, against 2.2 and 3.5 in the two runs before.
 The longest calm waits were still 1.1 to 3.8 s. **After the black start the last server caught up in 48 s, as before the rule, against 31 in the run between.** That counts each server's last second with 500 late messages, in a window of 50 s.
 The two servers with most late mail there had each been given a second depot by the planner. One move went by a probe of 9.6 times the median, from the first seconds of a process.
+Now a probe needs nine readings, and no depot stops over while most servers are cold. That has not run on a fleet.
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster.placement;
 
+import static dev.hopmail.core.roster.placement.Standings.NO_DEPOT;
+
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Blame;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
@@ -80,7 +82,7 @@ final class LeadMove {
 
     /** Most have nothing to gain, and are spared the search. */
     private boolean content() {
-        return !blamed && !standings.slow(from) && from.equals(usual) && beside() < Standings.NO_DEPOT;
+        return !blamed && !standings.slow(from) && from.equals(usual) && beside() < NO_DEPOT;
     }
 
     private int beside() {
@@ -119,7 +121,7 @@ final class LeadMove {
         boolean hoping = !standings.seat(group).equals(leader)
                 || (!first.equals(leader) && standings.up(first) && survey.settledAge(group.id()) < HOPE_NANOS);
         // Only what lasts is worth a copy, unless mail suffers now.
-        boolean lasts = (beside() >= Standings.NO_DEPOT && !members.hasGuest(from, group))
+        boolean lasts = (beside() >= NO_DEPOT && !members.hasGuest(from, group))
                 || (outside(from) > 0 && !members.onLoan(group));
         boolean warm = standings.measured(usual) && !standings.server(usual).cold();
         boolean due = late || standings.starved(from) || (warm && (lasts || standings.worthACopy(from)));
@@ -136,15 +138,15 @@ final class LeadMove {
     }
 
     private double gain(String to) {
-        if (to.equals(from) || !standings.available(to) || !(roomy(to) || shelters(to))) {
+        // After a black start every depot has a backlog, whatever its first reports say.
+        boolean full = standings.cold && beside() < NO_DEPOT && standings.loadBeside(to, group) >= NO_DEPOT;
+        if (to.equals(from) || full || !standings.available(to) || !(roomy(to) || shelters(to))) {
             return 0;
         }
         // Without proof against this server's processor, another's counts only as far as it is worse.
         double handicap = Math.max(1, standings.handicap(to) / (blamed ? 1 : standings.handicap(from)));
         double crowding = standings.crowding(standings.loadBeside(to, group) * (100 + Standings.SLACK) / 100, group);
-        if (!blamed
-                && standings.loadBeside(to, group) >= Standings.NO_DEPOT
-                && beside() < 2 * A_DEPOT - Standings.SLACK) {
+        if (!blamed && standings.loadBeside(to, group) >= NO_DEPOT && beside() < 2 * A_DEPOT - Standings.SLACK) {
             // Changing one neighbour for another gains too little to be sure of.
             crowding = Math.max(crowding, harm());
         }

@@ -58,7 +58,7 @@ final class Standings {
 
     private final long medianStolen;
     /** Whether most servers have just started. */
-    private final boolean cold;
+    final boolean cold;
     /** Whether an overload has lately filled most of a small cluster's lines. The longest queue then only shows who sent most. */
     private final boolean congested;
     /** Of the median depot. */

@@ -262,7 +262,7 @@ public final class Surveyor {
                 server.recent.quantile(1),
                 server.lasting.quantile(0.5),
                 3 * server.reports >= 2 * CHRONIC_REPORTS ? server.chronic.quantile(0.25) : 0,
-                server.probes.quantile(0.5),
+                server.reports >= RECENT_REPORTS ? server.probes.quantile(0.5) : 0,
                 server.stolen.quantile(0.5),
                 server.stolenNow.quantile(0.5),
                 server.stolenLatest,

@@ -418,6 +418,19 @@ final class PlacementPlannerTest {
     }
 
     @Test
+    void afterABlackStartNoDepotStopsOverAtAnotherLeader() {
+        abroadNanos = 0;
+        cold.addAll(delays.keySet());
+        int depot = GRID.depots().getFirst();
+        GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 30L));
+        late(depot, 45);
+
+        assertThat(plan().steps())
+                .filteredOn(step -> step.next().id() == depot)
+                .noneMatch(step -> depotLeaders().contains(step.to()));
+    }
+
+    @Test
     void aHomeMakesWayForADepotThatComesToItsServer() {
         abroadNanos = 0;
         GRID.depots().stream().filter(id -> id % 10 == 0).forEach(depot -> stolenNow.put(first(depot), 50L));
