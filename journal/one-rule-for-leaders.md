@@ -73,6 +73,18 @@ The longest calm waits were still 1.1 to 3.8 s. **After the black start the last
 The two servers with most late mail there had each been given a second depot by the planner. One move went by a probe of 9.6 times the median, from the first seconds of a process.
 Now a probe needs nine readings, and no depot stops over while most servers are cold. That has not run on a fleet.
 
+## On the whole grid
+
+There a leader's machine has 2.4 of its 4 cores busy, and sharing it costs more than the rule's table says. A quarter of the calm minute's late messages were at servers with two depots, and one stopover made mail wait for 16 s.
+These are the stopovers for withheld time that were ordered while the load ran, by whether the rate of late messages then rose. It is the old leader's in the two seconds before, against the shelter's while it led both.
+
+| The order's reason | Rose | Fell |
+|---|---|---|
+| Withheld time alone | 11 | 5 |
+| And late mail | 3 | 5 |
+
+So a depot now stops over only once its mail is late, and until then is copied to an idle server. On half of the grid the first kind did neither much good nor harm.
+
 ## Wrong guesses
 
 - **One rule would be much shorter.** Its first version was 130 lines longer than the remedies. Placement now has 2,475 lines against 2,478, with the reports of late mail and falling backlogs that it lacked.

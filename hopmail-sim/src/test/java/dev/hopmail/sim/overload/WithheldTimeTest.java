@@ -62,15 +62,19 @@ final class WithheldTimeTest {
         assertThat(successors(4)).singleElement().isIn(members).isNotIn(leaders);
     }
 
-    @Test
-    void ifThatMakesItsMailLateItGoesWithinTwoSeconds() {
-        starved.machine().withhold(50);
+    /** For two seconds, its leader's thread stands still for the first half of each 300 ms. */
+    private void makeItsMailLate() {
         SimServer.Running leader = fleet.cluster.leader(depot).orElseThrow();
-        // Its thread stands still for the first half of each 300 ms.
         IntStream.range(0, 200)
                 .filter(step -> step % 30 < 14)
                 .forEach(step -> fleet.world.after(
                         step * 10L * World.MILLI, () -> leader.thread().stall(20 * World.MILLI)));
+    }
+
+    @Test
+    void ifThatMakesItsMailLateItGoesWithinTwoSeconds() {
+        starved.machine().withhold(50);
+        makeItsMailLate();
 
         assertThat(successors(2)).singleElement().isNotIn(leaders);
     }
@@ -84,13 +88,28 @@ final class WithheldTimeTest {
     }
 
     @Test
-    void withoutAFitHeirItStopsOverAtAnotherLeaderAndGoesOnToAnIdleServer() {
+    void withoutAFitHeirItIsCopiedToAnIdleServerAndBurdensNoOtherLeader() {
         List<SimServer> members = members();
         members.stream()
                 .filter(server -> !leaders.contains(server))
                 .forEach(heir -> heir.machine().withhold(50));
 
         starved.machine().withhold(50);
+
+        List<SimServer> successors = successors(6);
+        assertThat(successors).singleElement().isNotIn(members).isNotIn(leaders);
+        assertThat(successors(20)).isEqualTo(successors);
+    }
+
+    @Test
+    void butIfItsMailIsLateItStopsOverAtAnotherLeaderAndGoesOnToAnIdleServer() {
+        List<SimServer> members = members();
+        members.stream()
+                .filter(server -> !leaders.contains(server))
+                .forEach(heir -> heir.machine().withhold(50));
+
+        starved.machine().withhold(50);
+        makeItsMailLate();
 
         List<SimServer> successors = successors(6);
         assertThat(successors).hasSize(2);

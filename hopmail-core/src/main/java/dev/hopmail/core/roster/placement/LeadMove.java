@@ -138,9 +138,7 @@ final class LeadMove {
     }
 
     private double gain(String to) {
-        // After a black start every depot has a backlog, whatever its first reports say.
-        boolean full = standings.cold && beside() < NO_DEPOT && standings.loadBeside(to, group) >= NO_DEPOT;
-        if (to.equals(from) || full || !standings.available(to) || !(roomy(to) || shelters(to))) {
+        if (to.equals(from) || stopsOverInVain(to) || !standings.available(to) || !(roomy(to) || shelters(to))) {
             return 0;
         }
         // Without proof against this server's processor, another's counts only as far as it is worse.
@@ -152,6 +150,13 @@ final class LeadMove {
         }
         double there = handicap * (crowding + price(to)) + cold(to) + (standings.sound(to) ? 0 : DOUBT);
         return harm() + cold(from) + (relieves(to) ? SLOW : 0) + homing(to) - there;
+    }
+
+    /** Sharing a server delays two depots' mail. After a black start every depot has a backlog, whatever its first reports say. */
+    private boolean stopsOverInVain(String to) {
+        boolean stopsOver = beside() < NO_DEPOT && standings.loadBeside(to, group) >= NO_DEPOT;
+        boolean onlyStarved = blamed && !late && from.equals(leader);
+        return stopsOver && (standings.cold || (standings.large && onlyStarved && standings.load(group) >= NO_DEPOT));
     }
 
     /** A starved leader makes a copy slowly, and its mail suffers meanwhile. */

@@ -418,6 +418,25 @@ final class PlacementPlannerTest {
     }
 
     @Test
+    void aStarvedDepotStopsOverAtAnotherLeaderOnlyOnceItsMailIsLate() {
+        abroadNanos = 0;
+        int depot = GRID.depots().getFirst();
+        GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 40L));
+
+        assertThat(plan().steps())
+                .filteredOn(step -> step.next().id() == depot)
+                .isNotEmpty()
+                .noneMatch(step -> depotLeaders().contains(step.to()));
+
+        late(depot, 45);
+
+        assertThat(plan().steps())
+                .filteredOn(step -> step.next().id() == depot)
+                .singleElement()
+                .matches(step -> depotLeaders().contains(step.to()));
+    }
+
+    @Test
     void afterABlackStartNoDepotStopsOverAtAnotherLeader() {
         abroadNanos = 0;
         cold.addAll(delays.keySet());
@@ -482,6 +501,7 @@ final class PlacementPlannerTest {
         abroadNanos = 0;
         List<Integer> struck = GRID.depots().stream().filter(id -> id % 14 == 0).toList();
         struck.forEach(depot -> GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 50L)));
+        struck.forEach(depot -> late(depot, 45));
 
         List<List<Step>> rounds = settle();
 
@@ -497,6 +517,7 @@ final class PlacementPlannerTest {
         abroadNanos = 0;
         int depot = GRID.depots().getFirst();
         GRID.members(depot).subList(0, 2).forEach(name -> stolenNow.put(name, 50L));
+        late(depot, 45);
         Step stopover = take(depot);
         strays.put(stopover.to(), List.of(depot));
         String newcomer = take(depot).next().joining().getFirst();
