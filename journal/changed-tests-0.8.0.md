@@ -78,6 +78,7 @@ Another model that wrote none of these read them. Nobody else has checked its re
 | The same: slow processors | **Weaker**, by design | One keeps its depot until mail is late, and only its turns can bar it. No test asks any more whether an heir could carry a surge, since that rule went |
 | The same: a shelter's own depot | **Weaker**, and its name does not say so | Its load fell from 90% to 80%. At 90% the shelter's own depot now moves during the copy, since that counts as late mail |
 | The same: passing slowness, and starved members | Slightly **weaker** | Heirs may be put in another order, and homes may move in the same round. Still nothing is copied |
+| The same, and `WithheldTimeTest`: stopovers | As strict, in scenes that follow the rule | They now make mail late first, and the old scene demands a copy. No test has many starved leaders without heirs whose mail is not late |
 | `RandomSurveysTest`, `OneVerdictTest`, `WireTest`, `dead-restore-returns-through-emptied-server` | As strict or stricter | Nothing. The script's body has moved to `lib/`, and `WireTest`'s old scene to a test of its own |
 | `WithheldTimeTest`, `PlannerTest`, `StepsTest`, `faults/known.txt` | Stricter | Nothing |
 | Mutants | As strict | Nothing. One has moved to another test, and a new one has taken its place |
@@ -85,3 +86,6 @@ Another model that wrote none of these read them. Nobody else has checked its re
 
 The record check failed on `18d3a575` with seed 84117, on three cores where it needs seven. Only progress was broken: after `handler_exits` an innocent agent had lost six hosts in a row, and rested for 135 s.
 The run ended before its restore. On the same cores `d2eb09bd` was late after the same episode, and recovered after 168 s.
+
+In the layout `upgrade`, seed 84118 on `bd2307a9` broke only I11, 60 times. Each was a replay that did not report a jump with 16 later ones, while a server still ran 0.7.0, which keeps no more.
+The judge had lost that excuse for every release. It has it back for that time alone, which is **weaker**, and wants a second reader. The same record then passes.
