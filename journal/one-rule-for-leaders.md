@@ -80,8 +80,8 @@ These are the stopovers for withheld time that were ordered while the load ran, 
 
 | The order's reason | Rose | Fell |
 |---|---|---|
-| Withheld time alone | 11 | 5 |
-| And late mail | 3 | 5 |
+| Withheld time alone | 10 | 5 |
+| And late mail | 3 | 6 |
 
 So a depot now stops over only once its mail is late, and until then is copied to an idle server. On half of the grid the first kind did neither much good nor harm.
 

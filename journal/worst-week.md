@@ -13,3 +13,4 @@ The workload's own size, 151 machines, is the smallest at which 0.7.0's figures 
 4. Do shorter gaps pay where a packet costs 60 µs? Settings take turns within the second run.
 5. Does a higher priority for a server's own threads shorten their wait for a core? Every other server has it in the second run.
 6. Does the planner now leave a slow processor, which set the second run's tail? The third run has no switches, so it also gives the figures of the whole.
+7. The third run's last servers after the black start had each been given a second depot by the planner. Does the fourth run, whose planner gives fewer, catch up in 25 s?
