@@ -87,7 +87,7 @@ So a depot now stops over only once its mail is late, and until then is copied t
 
 ## Wrong guesses
 
-- **One rule would be much shorter.** Its first version was 130 lines longer than the remedies. Placement now has 2,475 lines against 2,478, with the reports of late mail and falling backlogs that it lacked.
+- **One rule would be much shorter.** Its first version was 130 lines longer than the remedies. Placement now has 2,482 lines against 2,478, and 2,334 in 0.7.0, with the reports of late mail and falling backlogs that it lacked.
 - **Cheap handovers make rests needless.** They went, but for slow lines, and the fleet brought them back. A return costs little, and the next spell's first seconds cost much.
 - **Homes' heirs belong on idle servers.** With three idle servers of 18, those followed so many groups that they seemed slow. The first layout does that only if there is an idle server for each home.
 

@@ -62,5 +62,6 @@ The figures are the medians of each one's last 12 to 20 hops, in ms.
 
 - **The window hardly left its least,** since round trips vary by more than 10 ms with no queue at all. Now an answer is late only after three times the quickest, or 40 ms more if that is less, and the 10 ms.
   In the simulator, with half of all packets up to 25 ms late, three seeds took 663 to 879 ms, and had taken 1,372 to 1,416.
+  On 100 servers the two rules took turns for 7 s each. The median parcel took 447 ms against 656, and the slowest tenth over 802 against 1,241, in 111 and 93 hops. The host's copy gained nothing: 432 against 397.
 - **Past 16 pieces the line is the limit,** at about 50 MB a second through these machines' tunnels. So the two copies need 0.6 s there, and more on a slow machine. Only a copy that is made while the agent runs would end that.
 - Shrinking only after a whole window of late answers gained little: 936 to 1,352 ms. Credit was not the limit, since a grant reached 4 MB or more within each hop.

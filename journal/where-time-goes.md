@@ -228,7 +228,7 @@ In the calm minute 12 servers had over a core withheld at a time, and 0.6 of the
 
 **The bystanders' p99.9 was worse than in the third table:** 14.2 s against 7.1. One depot was already behind when the blackout began, and stayed so under two leaders. And one fit server led two or three busy depots for 50 s.
 
-## What stands in the way
+## What stood in the way of 0.7.0
 
 - **A leader needs about 2.2 cores, and the tunnel takes over half of them.** A machine with 1.5 of its 4 cores withheld cannot lead. In the last two runs, 4 and 17 of the 200 servers were like that at a time.
 - **Which machines are slow changes within minutes.** Withheld time correlates at 0.8 with that of 20 s before, and at 0.4 with that of three minutes before. A depot now leaves a starved server in about 7 s, of which 3 go on briefing its successor.
@@ -239,3 +239,53 @@ In the calm minute 12 servers had over a core withheld at a time, and 0.6 of the
 ## The question of the fifth run
 
 [Half of the grid](worst-week.md) now hands a depot over cheaply, and holds hops into a dark region. Does the whole grid's blackout, which leaves 160 servers for 140 depots, now end in 10 s and spare its bystanders?
+
+## The fifth table
+
+On `4c21a33e1`, once. All five checks held for 300 million messages, at 999,389 a second. A server had 0.26 of a core withheld, as in the fourth table, but **the network's floor was twice as high.**
+
+| The calm minute, ms | Typical (p40 to p60) | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|
+| **The limit**, at p50, p99 and p99.9 | 27 | 93 | 201 |
+| **Measured**, at the same | 89 | 295 | 916 |
+| Mean wait of the sender to run, with any hop | 1 | 86 | 480 |
+| Its turn commits | 31 | 121 | 170 |
+| Delivery, with any hop of the receiver | 33 | 206 | 434 |
+| The receiver's turn commits | 25 | 116 | 152 |
+
+The calm p99.9 is 4.6 times the limit, and was 3.6 times in the fourth table.
+
+| Phase, s | Bound | Half done | 90% | The last |
+|---|---|---|---|---|
+| Agents answer the bench after their leader is killed | 1 | 3.4 | 3.5 | 3.8 |
+| Agents leave 1,000 drained hosts | 5 | 2.5 | 3.6 | 4.3 |
+| Agents answer the bench after a region's blackout | 10 | 14.0 | 15.6 | 18.1 |
+
+Bystanders' p99.9 fell from 14.2 s to 4.2, and the blackout's recovery from 22 s to 18. Both miss their goals of 2 and 10. **The kill's recovery rose from 1.0 s, which was not traced.** The longest wait of mail that was due at 62 s was 2.0 s.
+
+| In the calm minute | A leader's machine (148) | A hosts' machine (100) |
+|---|---|---|
+| Cores computing, outside the kernel | 1.00 | 0.67 |
+| Cores in the kernel, mostly sending | 1.39 | 1.22 |
+| Cores withheld by the hypervisor | 0.16 | 0.28 |
+| Cores idle | 1.45 | 1.83 |
+| Its busiest thread computes, is in the kernel, and waits for a core | 38%, 11%, 21% | 26%, 14%, 18% |
+| The disk has work | 25% | 0% |
+
+| Where messages of over 250 ms lost most of their time | Share in calm | Share from 135 to 200 s |
+|---|---|---|
+| A slower machine: over a core withheld | 23% | 5% |
+| Half a core to one withheld | 10% | 13% |
+| More work: two depots on one server | 25% | 30% |
+| A leader of under 4 s | 15% | 8% |
+| A fit machine, waiting for others | 27% | 43% |
+
+**The last 20 s had a p99.9 of 9.4 s, against 0.65 in the fourth table, and the planner caused it.** It had a depot whose mail was not late stop over at a server that was taking another, and the copies off that server then took 15 s.
+[Such a depot no longer stops over](one-rule-for-leaders.md#on-the-whole-grid). That change has run on half of the grid only.
+
+## What stands in the way
+
+- **No machine here can lead two depots of the grid,** and a blackout gave 15 to 19 of them two for 40 s. A group with a dark member gets a new one only once its mail is late.
+- **A takeover's late messages had a median of 7,000 at servers that had led before,** where half of the grid has 32 to 480. Many of those servers led another depot. The rest were not traced.
+- **A rescue moves every agent's state,** 400,000 of them in one blackout. [A rescue without a parcel](rescue-without-a-parcel.md) is designed.
+- **A leader's thread is busy or waiting for 70% of the time,** so its gaps shrink little. [Its sockets could go to another thread](sockets-off-the-leader.md).
