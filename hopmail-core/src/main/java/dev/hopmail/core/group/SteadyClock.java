@@ -49,6 +49,7 @@ final class SteadyClock {
     /** How far it may be ahead of the leader's: the round trips in which it was learnt. */
     private long doubtNanos;
 
+    private boolean leads;
     private int settings;
     private long wallLeadMicros;
     /** When its wall clock leapt ahead of the monotonic one, for as long as the others have yet to say why. */
@@ -95,6 +96,9 @@ final class SteadyClock {
         long now = env.nanos();
         if (leaptNanos != null && (now - waitsUntilNanos > 0 || answeredSinceLeap.containsAll(asked.keySet()))) {
             leaptNanos = null;
+            // If this member slept, what the silent ones said before that is of no use.
+            claims.keySet().retainAll(answeredSinceLeap);
+            followLeaps();
         }
         return leaptNanos == null;
     }
@@ -118,6 +122,9 @@ final class SteadyClock {
 
     /** Takes the latest time that most of those who answer vouch for. One clock alone never counts. */
     private void followLeaps() {
+        if (!leads) {
+            return;
+        }
         claims.values().removeIf(claim -> env.nanos() - claim.nanos > 2 * RENEWAL_NANOS);
         long[] offsets = LongStream.concat(
                         LongStream.of(offsetMicros + Math.max(0, leaptMicros)),
@@ -148,6 +155,7 @@ final class SteadyClock {
 
     /** As its member takes office. A run starts at the wall clock's time, so that entries can give the difference. */
     void lead(long term) {
+        leads = true;
         if (kept && run == 0) {
             run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
             offsetMicros = wallLeadMicros();
@@ -197,6 +205,7 @@ final class SteadyClock {
 
     /** A follower takes the latest time that the answer allows, and notes the doubt. A leader's clock never goes back. */
     void heard(String member, GroupFrame.Time answer, boolean leads) {
+        this.leads = leads;
         noticeLeap();
         long now = env.nanos();
         if (leaptNanos != null && answer.askedNanos() - leaptNanos >= 0) {
@@ -229,8 +238,6 @@ final class SteadyClock {
         }
         long leastOffset = theirs.micros() - (answer.doubtNanos() + now) / 1_000;
         claims.put(member, new Claim(leastOffset + answer.leaptMicros(), now));
-        if (leads) {
-            followLeaps();
-        }
+        followLeaps();
     }
 }

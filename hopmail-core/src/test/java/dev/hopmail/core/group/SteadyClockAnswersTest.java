@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,7 @@ class SteadyClockAnswersTest {
     private static final class Machine implements Env {
         final SteadyClock clock = new SteadyClock(this, true);
         long nanos;
+        long micros;
 
         @Override
         public long nanos() {
@@ -28,7 +32,7 @@ class SteadyClockAnswersTest {
 
         @Override
         public long micros() {
-            return 0;
+            return micros;
         }
 
         @Override
@@ -94,6 +98,29 @@ class SteadyClockAnswersTest {
         ask(leader, follower, 0);
 
         assertThat(leader.clock.now().micros()).isEqualTo(60_000_000);
+    }
+
+    @Test
+    void whatSilentMembersSaidBeforeASuspensionDoesNotOutvoteThoseThatSlept() {
+        Map<String, Machine> others = new TreeMap<>();
+        List.of("a", "b", "c", "d").forEach(name -> others.put(name, new Machine()));
+        others.forEach((name, other) -> ask(other, leader, 0));
+        others.forEach(this::leaderAsks);
+        leader.micros = 12_000_000;
+        others.get("a").micros = 12_000_000;
+        assertThat(leader.clock.settled()).isFalse();
+
+        leaderAsks("a", others.get("a"));
+        leaderAsks("b", others.get("b"));
+        assertThat(leader.clock.now().micros()).as("the others may yet answer").isZero();
+        leader.nanos += SECOND / 3;
+
+        assertThat(leader.clock.settled()).isTrue();
+        assertThat(leader.clock.now().micros()).isGreaterThanOrEqualTo(12_000_000);
+    }
+
+    private void leaderAsks(String name, Machine other) {
+        leader.clock.heard(name, other.clock.answer(Objects.requireNonNull(leader.clock.question(name, ++term))), true);
     }
 
     @Test
