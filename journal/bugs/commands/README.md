@@ -36,6 +36,7 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [A drain or a second hop overtook a command's refusal](hop-overtakes-refusal.md)
 - [A drain refused commands that an election had called off](called-off-commands-lose-drain.md)
 - [A drain refused the commands of an agent that had arrived paused](drain-refuses-paused-newcomers-commands.md)
+- [Silent members outvoted those that had slept](silent-members-outvote-sleepers.md)
 - [A duration was stretched while clocks disagreed (K14)](suspension-stretches-a-duration.md)
 - [A failed handshake ended unknown](closed-tls-handshake-ends-unknown.md)
 - [A failed hop's command was not refused if a withheld one was behind it](stranded-command-behind-withheld-one.md)
