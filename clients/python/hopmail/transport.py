@@ -128,6 +128,8 @@ class Transport:
         deadline = time.monotonic() + self.timeout + wait
         pause = FIRST_PAUSE_SECONDS
         in_doubt = False
+        # A slow server behind a balancer may be taken for a frozen one, but only once, so that a slow call can end.
+        left_silent = False
         causes: dict[int, str] = {}
         # The address of each attempt since the last that did not end at a bad certificate.
         untrusted: list[int] = []
@@ -143,13 +145,14 @@ class Transport:
                     connection.connect()
                 assert isinstance(connection.sock, WatchedSocket)
                 self._require_unrevoked(connection)
-                connection.sock.watch(min(ANSWER_SECONDS + wait, left), wait)
+                connection.sock.watch(min(ANSWER_SECONDS + wait, left), wait, needs_proof=not left_silent)
                 sent = True
                 connection.request(method, path, body, {"Content-Type": "application/json", **(headers or {})})
                 status, answer = self._read(connection.getresponse())
             except (OSError, http.client.HTTPException) as failure:
                 pool.leave(server, connection)
                 in_doubt |= sent and method != "GET"
+                left_silent |= sent and isinstance(failure, TimeoutError)
                 causes[server] = f"{connection.host}:{connection.port}: {failure!r}"
                 untrusted = [*untrusted, server] if isinstance(failure, ssl.SSLCertVerificationError) else []
                 last = len(untrusted) >= UNTRUSTED_IN_A_ROW or time.monotonic() + pause >= deadline

@@ -12,6 +12,8 @@ T = TypeVar("T")
 # After so much silence, the server must show that it lives.
 LATE_SECONDS = 2.0
 HANDSHAKE_SECONDS = 3.0
+# A load balancer may lead each to another server.
+MOST_HANDSHAKES = 8
 
 
 class WatchedSocket(ssl.SSLSocket):
@@ -19,9 +21,14 @@ class WatchedSocket(ssl.SSLSocket):
 
     _patience = 0.0
     _late = 0.0
+    _needs_proof = False
 
-    def watch(self, patience: float, held: float) -> None:
-        """Each read and write may take `patience` seconds. The server may hold the request for `held` of them."""
+    def watch(self, patience: float, held: float, needs_proof: bool) -> None:
+        """Each read and write may take `patience` seconds. The server may hold the request for `held` of them.
+
+        Without `needs_proof`, it still waits if new connections are refused or lead to other servers.
+        """
+        self._needs_proof = needs_proof
         self._patience = patience
         self._late = min(patience, held + min(LATE_SECONDS, patience / 5))
         self.settimeout(self._late)
@@ -42,15 +49,23 @@ class WatchedSocket(ssl.SSLSocket):
                     raise
                 # With little time left, a handshake that fails would say nothing.
                 if left > self._patience / 2:
-                    self._shake_hands(min(HANDSHAKE_SECONDS, self._patience / 3))
+                    self._require_life(min(HANDSHAKE_SECONDS, self._patience / 3))
                 self.settimeout(max(0.001, min(self._late, deadline - time.monotonic())))
 
-    def _shake_hands(self, seconds: float) -> None:
+    def _require_life(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        for _ in range(MOST_HANDSHAKES if self._needs_proof else 1):
+            if self._reaches_same_server(max(0.001, deadline - time.monotonic())):
+                return
+        if self._needs_proof:
+            raise TimeoutError("it gave no answer, and no new connection leads to it")
+
+    def _reaches_same_server(self, seconds: float) -> bool:
         try:
-            with socket.create_connection(self.getpeername()[:2], seconds) as other:
-                self.context.wrap_socket(other, server_hostname=self.server_hostname).close()
+            with socket.create_connection(self.getpeername()[:2], seconds) as plain:
+                with self.context.wrap_socket(plain, server_hostname=self.server_hostname) as other:
+                    return other.getpeercert(True) == self.getpeercert(True)
         except TimeoutError:
             raise TimeoutError("it gave no answer, and takes no new connection") from None
         except OSError:
-            # A server that is stopping refuses new connections, and still answers what it has begun.
-            pass
+            return False

@@ -40,7 +40,7 @@ public final class Connection {
 
     /** A new client, for the caller to close. */
     public ClientNode open() {
-        return Hopmail.connect(seeds(), credentials(), timeout);
+        return seeds.isEmpty() ? Hopmail.connectDirectly(seeds(), credentials(), timeout) : Hopmail.connect(seeds(), credentials(), timeout);
     }
 
     /** The same, but it first asks only that one of two sites, since each silent server would cost seconds. */
@@ -54,7 +54,7 @@ public final class Connection {
                 .filter(server -> sites.of(server.name()).equals(site))
                 .map(ClusterMap.Server::address)
                 .toList();
-        return near.isEmpty() ? open() : Hopmail.connect(near, credentials(), timeout);
+        return near.isEmpty() ? open() : Hopmail.connectDirectly(near, credentials(), timeout);
     }
 
     public ClusterFolder folder() {

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Hopmail {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
-    /** A seed may be a load balancer's address, whose next connection leads to another server. */
     private static final int LEAST_FAILED_DIALS = 6;
 
     private Hopmail() {}
@@ -49,16 +48,26 @@ public final class Hopmail {
      * @param seeds the addresses of some of the servers
      * @param credentials a folder that the cluster issued for this client
      * @param timeout how long each call is retried
-     * @throws HopmailException with each seed's cause, once all of them have failed and at least six dials have.
-     *     A seed that only hangs up is tried until the timeout
+     * @throws HopmailException with each seed's cause, if none has answered within the timeout. A seed may be a load
+     *     balancer's address, so no failure says anything of the next dial
      */
     public static ClientNode connect(List<String> seeds, Path credentials, Duration timeout) {
         Addresses.checkSeeds(seeds);
-        return connect(new Network(Credentials.load(credentials)), seeds, timeout);
+        return connect(new Network(Credentials.load(credentials)), seeds, timeout, false);
+    }
+
+    /** As {@link #connect}, for servers' own addresses. It gives up once each of them has failed, and six dials have. */
+    public static ClientNode connectDirectly(List<String> servers, Path credentials, Duration timeout) {
+        Addresses.checkSeeds(servers);
+        return connectDirectly(new Network(Credentials.load(credentials)), servers, timeout);
     }
 
     /** The same, on a network that has not been used yet. */
-    public static ClientNode connect(Network network, List<String> seeds, Duration timeout) {
+    public static ClientNode connectDirectly(Network network, List<String> servers, Duration timeout) {
+        return connect(network, servers, timeout, true);
+    }
+
+    private static ClientNode connect(Network network, List<String> seeds, Duration timeout, boolean direct) {
         CompletableFuture<Void> answered = new CompletableFuture<>();
         Map<String, String> causes = new ConcurrentSkipListMap<>();
         AtomicInteger failedDials = new AtomicInteger();
@@ -66,7 +75,8 @@ public final class Hopmail {
                 Problem.TIMEOUT, "no server could be reached. " + String.join("; ", causes.values()));
         network.onDialFailure((address, cause) -> {
             causes.put(address, address + ": " + cause);
-            if (!answered.isDone()
+            if (direct
+                    && !answered.isDone()
                     && !Network.isHangUp(cause)
                     && failedDials.incrementAndGet() >= LEAST_FAILED_DIALS
                     && causes.keySet().containsAll(seeds)) {

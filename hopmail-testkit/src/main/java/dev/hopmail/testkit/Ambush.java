@@ -5,6 +5,8 @@ import dev.hopmail.sim.cluster.SimCluster;
 
 /** A crash that waits for one step of an agent's next hop. */
 final class Ambush {
+    static final String ADVICE = "A fault must happen before the test next reads a result, so arrange it just before the call that is to meet it";
+
     private final String agent;
     private final Observer.HopStep step;
     private final SimCluster.Party party;
@@ -42,6 +44,9 @@ final class Ambush {
     }
 
     AssertionError missed() {
+        if (!requested) {
+            return new AssertionError("crashMidHop killed nothing, since " + agent + " has not hopped. " + ADVICE);
+        }
         return new AssertionError("crashMidHop killed nothing, since no hop of " + agent + " reached " + step
                 + " with a " + party + " to kill. A hop inside one district has no parcel, and may not tell its home");
     }

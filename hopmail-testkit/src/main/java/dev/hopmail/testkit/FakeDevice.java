@@ -28,6 +28,7 @@ public final class FakeDevice implements Connector {
     private int answersToLose;
     private boolean shared;
     private boolean unreachable;
+    private Runnable beforeResult = this::requireFaults;
 
     private FakeDevice(boolean storesIds) {
         this.storesIds = storesIds;
@@ -66,15 +67,16 @@ public final class FakeDevice implements Connector {
 
     /** The commands that it has carried out, in order. Each names the host at which it acted. */
     public List<Command> actions() {
+        beforeResult.run();
         return List.copyOf(actions);
     }
 
-    /** The next command is dealt with as usual, but its answer never arrives. */
+    /** The next command is dealt with as usual, but its answer never arrives. The test fails if it reads a result first. */
     public void loseNextAnswer() {
         answersToLose++;
     }
 
-    /** The next new command is refused, and not carried out. */
+    /** The next new command is refused, and not carried out. The test fails if it reads a result first. */
     public void refuseNext(String reason) {
         refusals.add(reason);
     }
@@ -95,6 +97,21 @@ public final class FakeDevice implements Connector {
     private Inlet inletFor(String host, String device) {
         firstHosts.putIfAbsent(device.split("/", 2)[0], host);
         return Objects.requireNonNull(inlets.get(host), () -> host + " has not started this connector");
+    }
+
+    void beforeEachResult(Runnable check) {
+        beforeResult = check;
+    }
+
+    boolean awaitsFault() {
+        return answersToLose > 0 || !refusals.isEmpty();
+    }
+
+    void requireFaults() {
+        if (awaitsFault()) {
+            String call = answersToLose > 0 ? "loseNextAnswer" : "refuseNext";
+            throw new AssertionError(call + " met no command. " + Ambush.ADVICE);
+        }
     }
 
     /** By device, the first host at which it has reported events. */

@@ -53,6 +53,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -72,7 +73,8 @@ import org.jspecify.annotations.Nullable;
  * assertEquals(2, cluster.ask("c", new Total(), Integer.class));
  * }</pre>
  *
- * A handler that throws until its agent is paused fails the test with the handler's exception.
+ * A handler that throws until its agent is paused fails the test with the handler's exception. A test also fails if it
+ * reads a result before a fault that it has arranged has happened.
  */
 public final class TestCluster {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
@@ -83,8 +85,11 @@ public final class TestCluster {
 
     private static final long SETTLE_LIMIT_NANOS = 10 * World.SECOND;
 
+    /** What the client's reads give. */
+    private static final List<Class<?>> RESULTS = List.of(AgentState.class, AgentInfo.class, FeedPage.class, Optional.class, List.class);
+
     private final World world;
-    private final Map<String, Connector> connectors;
+    private final List<FakeDevice> fakes;
     private final Set<String> assigned = new HashSet<>();
     private final SimCluster cluster;
     private final ClientNode client;
@@ -101,7 +106,9 @@ public final class TestCluster {
         pausesAllowed = builder.pausesAllowed;
         Map<String, Function<SimHost, Agent>> agents = new HashMap<>();
         builder.agents.forEach((type, maker) -> agents.put(type, _ -> mishaps.watching(maker.get())));
-        connectors = Map.copyOf(builder.connectors);
+        Map<String, Connector> connectors = Map.copyOf(builder.connectors);
+        fakes = new TreeMap<>(connectors).values().stream().filter(FakeDevice.class::isInstance).map(FakeDevice.class::cast).toList();
+        fakes.forEach(fake -> fake.beforeEachResult(this::requireFaults));
         Shape shape = new Shape(
                 3, 3, 1, builder.hosts, builder.districtSize, World.MILLI, 1 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
         cluster = new SimCluster(
@@ -168,11 +175,7 @@ public final class TestCluster {
     }
 
     private void assignReportedDevices() {
-        for (Connector connector : connectors.values()) {
-            if (connector instanceof FakeDevice fake) {
-                fake.firstHosts().forEach(this::assignIfNew);
-            }
-        }
+        fakes.forEach(fake -> fake.firstHosts().forEach(this::assignIfNew));
     }
 
     /** Waits until an event is spooled, and until all that follows from it at once has happened. */
@@ -328,12 +331,19 @@ public final class TestCluster {
 
     /** Kills a host, and returns once its agents have been recovered on others, or parked. It stays down. */
     public void crash(String host) {
-        cluster.host(host).machine().kill();
+        SimMachine machine = cluster.host(host).machine();
+        if (!machine.up()) {
+            throw new AssertionError("crash killed nothing, since " + host + " is down already");
+        }
+        machine.kill();
         settle();
     }
 
     public void restart(String host) {
         SimHost restarted = cluster.host(host);
+        if (restarted.machine().up()) {
+            throw new AssertionError("restart did nothing, since " + host + " is up; crash it first");
+        }
         cluster.restart(restarted.machine());
         world.runUntil(restarted::ready, SETTLE_LIMIT_NANOS);
         settle();
@@ -362,11 +372,9 @@ public final class TestCluster {
         crashMidHop(agent, Observer.HopStep.COMMITTED, SimCluster.Party.TARGET_HOST);
     }
 
-    /** Arranges to kill that party when the agent's next hop reaches that step. It stays down. The test fails if that hop ends without the crash. */
+    /** Arranges to kill that party when the agent's next hop reaches that step. It stays down. The test fails if that hop ends without the crash, or if it reads a result first. */
     public void crashMidHop(String agent, Observer.HopStep step, SimCluster.Party party) {
-        if (ambush != null && !ambush.struck()) {
-            throw ambush.missed();
-        }
+        requireCrash();
         ambush = new Ambush(agent, step, party);
     }
 
@@ -388,10 +396,12 @@ public final class TestCluster {
 
     /** How the latest canary deploy stands, or how it ended. */
     public CanaryStatus canary() {
+        requireFaults();
         return new SimCanaries(cluster, client).latest();
     }
 
     public boolean isUp(String host) {
+        requireFaults();
         return cluster.host(host).machine().up();
     }
 
@@ -404,7 +414,30 @@ public final class TestCluster {
     public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
         world.runUntil(future::isDone, 2 * CALL_TIMEOUT.toNanos());
         failIfPaused();
-        return world.await(future, 0);
+        T value = world.await(future, 0);
+        if (RESULTS.stream().anyMatch(type -> type.isInstance(value))) {
+            requireFaults();
+        }
+        return value;
+    }
+
+    /** Nothing tells the kit that a test has ended, but each test reads a result. */
+    private void requireFaults() {
+        if (awaitsCrash() || fakes.stream().anyMatch(FakeDevice::awaitsFault)) {
+            settle();
+            requireCrash();
+            fakes.forEach(FakeDevice::requireFaults);
+        }
+    }
+
+    private boolean awaitsCrash() {
+        return ambush != null && !ambush.struck();
+    }
+
+    private void requireCrash() {
+        if (ambush != null && !ambush.struck()) {
+            throw ambush.missed();
+        }
     }
 
     /**

@@ -17,7 +17,9 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.sim.cluster.SimCluster;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class TestClusterTest {
@@ -104,6 +106,58 @@ class TestClusterTest {
         cluster.crashMidHop("a", Observer.HopStep.PARCEL_COMMITTED, SimCluster.Party.TARGET_HOST);
 
         assertThatThrownBy(() -> cluster.send("a", new Go("host-2"))).hasMessageContaining("killed nothing");
+    }
+
+    @Test
+    void aCrashThatNoHopHasMetFailsTheNextRead() {
+        List<Consumer<TestCluster>> reads = List.of(
+                cluster -> cluster.get("a", TOTAL),
+                cluster -> cluster.hostOf("a"),
+                cluster -> cluster.ask("a", new Add(1), Integer.class),
+                cluster -> cluster.isUp("host-1"),
+                TestCluster::rejected,
+                cluster -> cluster.await(cluster.client().read("a")));
+        for (Consumer<TestCluster> read : reads) {
+            TestCluster cluster = withAdder(TestCluster.builder());
+            cluster.crashMidHop("a");
+            cluster.send("a", new Add(2));
+
+            assertThatThrownBy(() -> read.accept(cluster)).hasMessageContaining("killed nothing");
+        }
+    }
+
+    @Test
+    void aCrashWaitsThroughCallsThatReadNothing() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.crashMidHop("a");
+        cluster.send("a", new Add(2));
+        cluster.advance(Duration.ofSeconds(1));
+        cluster.await(cluster.client().sender("ops/other").send("a", new Go("host-5")));
+
+        assertThat(cluster.isUp("host-5")).isFalse();
+    }
+
+    @Test
+    void aDevicesFaultThatNoCommandHasMetFailsTheNextRead() {
+        List<Consumer<FakeDevice>> faults = List.of(FakeDevice::loseNextAnswer, device -> device.refuseNext("no"));
+        for (Consumer<FakeDevice> fault : faults) {
+            FakeDevice device = FakeDevice.storingIds();
+            TestCluster cluster = withAdder(TestCluster.builder().connector("breakers", device));
+            fault.accept(device);
+            cluster.send("a", new Add(2));
+
+            assertThatThrownBy(device::actions).hasMessageContaining("met no command");
+            assertThatThrownBy(() -> cluster.get("a", TOTAL)).hasMessageContaining("met no command");
+        }
+    }
+
+    @Test
+    void aHostThatIsDownCannotCrashAndOneThatIsUpCannotRestart() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.crash("host-2");
+
+        assertThatThrownBy(() -> cluster.crash("host-2")).hasMessageContaining("is down already");
+        assertThatThrownBy(() -> cluster.restart("host-1")).hasMessageContaining("crash it first");
     }
 
     @Test

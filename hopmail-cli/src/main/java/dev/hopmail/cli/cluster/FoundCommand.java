@@ -72,7 +72,7 @@ public final class FoundCommand implements Callable<Integer> {
     private static ClientNode awaitAnyServer(ClusterFolder here, long deadline, Consumer<String> progress) {
         while (true) {
             try {
-                return Hopmail.connect(here.map().seeds(), here.credentials(ClusterFolder.ADMIN), CALL_TIMEOUT);
+                return Hopmail.connectDirectly(here.map().seeds(), here.credentials(ClusterFolder.ADMIN), CALL_TIMEOUT);
             } catch (HopmailException e) {
                 if (e.problem() != Problem.TIMEOUT || System.nanoTime() - deadline > 0) {
                     throw e;

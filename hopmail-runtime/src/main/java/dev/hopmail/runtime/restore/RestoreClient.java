@@ -47,7 +47,7 @@ public final class RestoreClient implements Connection, AutoCloseable {
         this.timeout = timeout;
         aside = new Network(credentials);
         aside.eras().standAside();
-        client = Hopmail.connect(aside, seeds, timeout);
+        client = Hopmail.connectDirectly(aside, seeds, timeout);
     }
 
     /** Finds the servers. The map of a cluster file may name some that those which have lost their disks do not know. */
