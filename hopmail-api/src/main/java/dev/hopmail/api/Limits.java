@@ -20,7 +20,7 @@ public final class Limits {
     /** The value of one {@link Turn#emit}. */
     public static final int EMIT_BYTES = 64 << 10;
 
-    /** Each open {@link Turn#ask} of an agent takes one. */
+    /** Each {@link Turn#ask} of an agent counts as one, until its turn has ended. */
     public static final int TIMERS = 10_000;
 
     /** The name of a {@link Step}. */

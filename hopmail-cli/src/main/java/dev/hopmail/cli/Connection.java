@@ -40,7 +40,9 @@ public final class Connection {
 
     /** A new client, for the caller to close. */
     public ClientNode open() {
-        return seeds.isEmpty() ? Hopmail.connectDirectly(seeds(), credentials(), timeout) : Hopmail.connect(seeds(), credentials(), timeout);
+        return seeds.isEmpty()
+                ? Hopmail.connectDirectly(seeds(), credentials(), timeout)
+                : Hopmail.connect(seeds(), credentials(), timeout);
     }
 
     /** The same, but it first asks only that one of two sites, since each silent server would cost seconds. */

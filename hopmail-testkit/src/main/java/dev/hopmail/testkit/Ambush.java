@@ -5,7 +5,8 @@ import dev.hopmail.sim.cluster.SimCluster;
 
 /** A crash that waits for one step of an agent's next hop. */
 final class Ambush {
-    static final String ADVICE = "A fault must happen before the test next reads a result, so arrange it just before the call that is to meet it";
+    static final String ADVICE =
+            "A fault must happen before the test next reads a result, so arrange it just before the call that is to meet it";
 
     private final String agent;
     private final Observer.HopStep step;

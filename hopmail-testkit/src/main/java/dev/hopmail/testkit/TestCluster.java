@@ -86,7 +86,8 @@ public final class TestCluster {
     private static final long SETTLE_LIMIT_NANOS = 10 * World.SECOND;
 
     /** What the client's reads give. */
-    private static final List<Class<?>> RESULTS = List.of(AgentState.class, AgentInfo.class, FeedPage.class, Optional.class, List.class);
+    private static final List<Class<?>> RESULTS =
+            List.of(AgentState.class, AgentInfo.class, FeedPage.class, Optional.class, List.class);
 
     private final World world;
     private final List<FakeDevice> fakes;
@@ -107,7 +108,11 @@ public final class TestCluster {
         Map<String, Function<SimHost, Agent>> agents = new HashMap<>();
         builder.agents.forEach((type, maker) -> agents.put(type, _ -> mishaps.watching(maker.get())));
         Map<String, Connector> connectors = Map.copyOf(builder.connectors);
-        fakes = new TreeMap<>(connectors).values().stream().filter(FakeDevice.class::isInstance).map(FakeDevice.class::cast).toList();
+        fakes = new TreeMap<>(connectors)
+                .values().stream()
+                        .filter(FakeDevice.class::isInstance)
+                        .map(FakeDevice.class::cast)
+                        .toList();
         fakes.forEach(fake -> fake.beforeEachResult(this::requireFaults));
         Shape shape = new Shape(
                 3, 3, 1, builder.hosts, builder.districtSize, World.MILLI, 1 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);

@@ -62,6 +62,7 @@ public record DepotStatus(
      * @param draining the leader knows of its drain, and all that it decided before has been applied
      * @param agents without those that are parked
      * @param spooling events of its devices wait in its spool
+     * @param bundle the one that it last said that it runs, or 0
      */
     public record HostStatus(
             String name,
@@ -70,7 +71,8 @@ public record DepotStatus(
             int agents,
             int parked,
             long clockOffsetMicros,
-            @Since(9) boolean spooling) {}
+            @Since(9) boolean spooling,
+            @Since(9) long bundle) {}
 
     /**
      * Something that needs an operator.

@@ -8,13 +8,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * The guests that wait while their host fetches the active bundle. Only an agent that has run here, and has not been away
+ * The guests that wait while their host fetches the active bundle. Only an agent that was here before the fetch began, and has not been away
  * since, goes on with the old code. Any other may have run the new code elsewhere. Commands need no code, and do not wait.
  */
 final class CodeWaits {
     private final BooleanSupplier fetching;
     private final Set<Guest> waiting = new LinkedHashSet<>();
-    /** By agent, the incarnation of its last copy that ran here and was dropped during this fetch. */
+    /** By agent, the incarnation of its last copy that could run here and was dropped during this fetch. */
     private final Map<String, Long> ranAs = new HashMap<>();
 
     CodeWaits(BooleanSupplier fetching) {
@@ -23,11 +23,11 @@ final class CodeWaits {
 
     /** Whether it must wait. If so, {@link #end} wakes it. */
     boolean holds(Guest guest) {
-        if (guest.instance != null || !fetching.getAsBoolean() || stayed(guest)) {
-            return false;
+        guest.hasCode = guest.hasCode || !fetching.getAsBoolean() || stayed(guest);
+        if (!guest.hasCode) {
+            waiting.add(guest);
         }
-        waiting.add(guest);
-        return true;
+        return !guest.hasCode;
     }
 
     /** A hop to its own host raises its incarnation by one. A stay anywhere else takes two hops. */
@@ -38,7 +38,7 @@ final class CodeWaits {
 
     void dropped(Guest guest) {
         waiting.remove(guest);
-        if (guest.instance != null && fetching.getAsBoolean()) {
+        if (guest.hasCode && fetching.getAsBoolean()) {
             ranAs.put(guest.name, guest.incarnation);
         }
     }

@@ -431,7 +431,8 @@ final class DepotLinks {
                 unreachable.get(),
                 line.link != null && Feature.KNOWN_SPOOLS.existsAt(line.link.level())
                         ? backlogs.getAsLong()
-                        : DeviceMask.NONE);
+                        : DeviceMask.NONE,
+                code.bundle());
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

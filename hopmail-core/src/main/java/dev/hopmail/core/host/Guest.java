@@ -82,6 +82,9 @@ final class Guest {
     boolean running;
 
     boolean queued;
+    /** Its {@link CodeWaits} have let it run. */
+    boolean hasCode;
+
     /** As {@link AgentLoader} last measured it. */
     long heapBytes;
 

@@ -25,7 +25,7 @@ final class Job implements Handlers.Task {
     private static final int MOST_WEIGHT = 256 << 10;
 
     private static final long NO_BUNDLE = -1;
-    // Not null, since an agent that has run here need not wait for the next bundle.
+    // Not null, which marks a copy that has had no turn.
     private static final Agent RELEASED = (_, _) -> {};
 
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);

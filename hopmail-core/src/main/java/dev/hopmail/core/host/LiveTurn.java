@@ -60,6 +60,7 @@ final class LiveTurn implements Turn {
     private final long micros;
     private final long beganNanos;
     private final Step step;
+    private final int earlierQuestions;
     // Borrowed until the turn is sent.
     final Actions.Draft actions;
     // Kept only for a large agent, so that waiting needs no reload, and for one that may reject what it fails on.
@@ -95,6 +96,7 @@ final class LiveTurn implements Turn {
         this.actions = actions;
         this.context = context;
         this.memory = guest.memory;
+        this.earlierQuestions = memory.waitTimerCount();
         long now = context.clock().micros();
         // Read second, so that a pause between the two cannot age a command.
         this.beganNanos = context.env().nanos();
@@ -673,9 +675,21 @@ final class LiveTurn implements Turn {
         }
     }
 
+    /** Earlier turns' questions do not count, since their answers may wait behind this turn's message. */
+    void requireRoomForTimer(int owed) {
+        int timers = memory.timerCount() + owed;
+        if (timers >= Limits.TIMERS
+                && Feature.UNCOUNTED_QUESTIONS.existsAt(context.level().getAsInt())) {
+            timers -= Math.min(earlierQuestions, memory.waitTimerCount());
+        }
+        TurnLimits.require(timers < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+    }
+
     void putTimer(String name, Instant due, Object value) {
         Action.SetTimer old = memory.timer(name);
-        TurnLimits.require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+        if (old == null) {
+            requireRoomForTimer(0);
+        }
         Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : kept(value);
         String handed = handCause();
         TurnLimits.checkState(memory, Memory.size(name, payload, handed) - (old == null ? 0 : old.size()));

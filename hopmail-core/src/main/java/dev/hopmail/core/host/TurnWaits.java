@@ -121,8 +121,9 @@ final class TurnWaits {
      * @param request records the question, command or read, and gives its id
      */
     Wait begin(String from, @Nullable Instant due, Supplier<String> request) {
-        TurnLimits.require(
-                due == null || memory.timerCount() + timersOwed < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+        if (due != null) {
+            turn.requireRoomForTimer(timersOwed);
+        }
         Single single = new Single(from, due, request);
         single.record();
         timersOwed += single.timers();

@@ -35,6 +35,9 @@ public enum Feature {
     /** A reply that is saved in time stops the timer of its question's time limit. */
     TIMELY_REPLIES(9),
 
+    /** The questions of earlier turns do not count toward an agent's timers. */
+    UNCOUNTED_QUESTIONS(9),
+
     /** Sign-on's settings say since when they hold, and no older session counts. */
     DATED_SIGN_ON(9),
 

@@ -45,6 +45,7 @@ public sealed interface HostFrame extends Frame {
      * @param eventsLost how many its spool has lost, and has yet to tell their agents of
      * @param unreachable names a few of the devices that its connectors cannot reach, and is otherwise empty
      * @param spooling the {@link dev.hopmail.core.cluster.DeviceMask} of the devices that have a backlog in its spool
+     * @param bundle the one that it runs
      */
     @Tag(70)
     record Beat(
@@ -62,7 +63,8 @@ public sealed interface HostFrame extends Frame {
             @Since(8) int quietBeats,
             @Since(8) long eventsLost,
             @Since(8) String unreachable,
-            @Since(9) long spooling)
+            @Since(9) long spooling,
+            @Since(9) long bundle)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
         public static final int RESTING_BEATS = 9;

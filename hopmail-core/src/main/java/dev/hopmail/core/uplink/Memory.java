@@ -7,6 +7,7 @@ import dev.hopmail.core.codec.CodedBy;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.step.WaitNames;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,6 +69,7 @@ public final class Memory implements MemorySizes {
     // Changed in place, like a value of unchanged size: a new object would be one more for the collector to promote.
     private static final class Slot {
         final String name;
+        final boolean limitsWait;
         long dueMicros;
         Payload payload = Payload.EMPTY;
 
@@ -76,6 +78,7 @@ public final class Memory implements MemorySizes {
 
         Slot(String name) {
             this.name = name;
+            this.limitsWait = WaitNames.isWait(name);
         }
 
         Action.SetTimer timer() {
@@ -98,6 +101,7 @@ public final class Memory implements MemorySizes {
     // The timers that are set, from when there are more than a few until there are none.
     private @Nullable TreeSet<Slot> sortedTimers;
     private int timerCount;
+    private int waitTimerCount;
     private long bytes;
 
     public Memory(Image image) {
@@ -265,6 +269,7 @@ public final class Memory implements MemorySizes {
             sortedTimers.add(slot);
         }
         timerCount++;
+        waitTimerCount += slot.limitsWait ? 1 : 0;
         bytes += size(slot.name, payload, cause);
     }
 
@@ -282,6 +287,7 @@ public final class Memory implements MemorySizes {
         }
         slot.dueMicros = UNSET;
         timerCount--;
+        waitTimerCount -= slot.limitsWait ? 1 : 0;
         bytes -= size(name, slot.payload, slot.cause);
         if (slot != latest) {
             if (latest != null && latest.dueMicros == UNSET) {
@@ -335,6 +341,11 @@ public final class Memory implements MemorySizes {
     @Override
     public int timerCount() {
         return timerCount;
+    }
+
+    /** How many of its timers are the time limits of waits. */
+    public int waitTimerCount() {
+        return waitTimerCount;
     }
 
     /** All values, by key. The arrays are shared. */

@@ -182,12 +182,14 @@ public final class TurnLimits {
                 && effects + actions <= Limits.EFFECTS;
     }
 
-    /** Checks what a turn that has passed {@link #check} would leave. */
-    public static void checkResult(List<Action> actions, Input input, MemorySizes memory, int effects) {
+    /** Checks what a turn that has passed {@link #check} would leave. A depot does not count questions apart, so with
+     * {@code uncountedQuestions} it bounds only the timers that one turn adds, and their bytes. */
+    public static void checkResult(
+            List<Action> actions, Input input, MemorySizes memory, int effects, boolean uncountedQuestions) {
         Change change = Change.of(actions, input, memory);
         checkState(memory, change.bytes);
         require(
-                change.timers <= 0 || memory.timerCount() + change.timers <= Limits.TIMERS,
+                change.timers <= 0 || (uncountedQuestions ? 0 : memory.timerCount()) + change.timers <= Limits.TIMERS,
                 "an agent's timers",
                 Limits.TIMERS);
         if (change.effects > 0) {

@@ -98,7 +98,8 @@ public final class SyntheticFleet {
                         15 + random.nextInt(51),
                         0,
                         0,
-                        false))
+                        false,
+                        0))
                 .toList();
         Histogram micros = new Histogram(2);
         micros.recordValueWithCount(10_000, (long) (10_000 * seconds));

@@ -3,66 +3,84 @@ package dev.hopmail.runtime.bundle;
 import dev.hopmail.api.Wait;
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.constantpool.StringEntry;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.reflect.AccessFlag;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Finds the steps for which a jar's code may begin a wait. */
 final class BegunWaits {
     private static final String WAIT = Wait.class.getName().replace('.', '/');
 
-    private final Set<String> steps;
-    private final Set<String> named = new HashSet<>();
-    private final Set<String> mentioned = new HashSet<>();
-    private boolean passesNames;
-
-    private BegunWaits(Set<String> steps) {
-        this.steps = steps;
+    /**
+     * A parameter that takes a step's name.
+     *
+     * @param owner empty for a helper, which may be called through any subclass or supertype
+     */
+    private record Taker(String owner, String method, String descriptor, int parameter) {
+        boolean isOf(MemberRefEntry called) {
+            return called.name().equalsString(method)
+                    && called.type().equalsString(descriptor)
+                    && (owner.isEmpty() || called.owner().name().equalsString(owner));
+        }
     }
 
-    /**
-     * Gives those that are named in a method which calls {@link Wait#then}. If such a method names none, it gets the name from
-     * elsewhere, and then any mention in the jar counts.
-     */
+    private final Set<Taker> takers = new HashSet<>(List.of(
+            new Taker(WAIT, "then", "(Ljava/lang/String;)V", 0),
+            new Taker(WAIT, "then", "(Ljava/lang/String;Ljava/lang/Object;)V", 0)));
+    private final Set<String> named = new HashSet<>();
+    private boolean anyName;
+
+    private BegunWaits() {}
+
+    /** Gives those whose names reach {@link Wait#then} as constants, also through helpers. If any other text may, it gives all. */
     static Set<String> among(Set<String> steps, Path jar) throws IOException {
-        BegunWaits found = new BegunWaits(steps);
-        if (!steps.isEmpty()) {
+        BegunWaits found = new BegunWaits();
+        for (int known = 0; !steps.isEmpty() && !found.anyName && known < found.takers.size(); ) {
+            known = found.takers.size();
             ApiUse.forEachClass(jar, found::read);
         }
-        return found.passesNames ? found.mentioned : found.named;
+        found.named.retainAll(steps);
+        return found.anyName ? steps : found.named;
     }
 
     private void read(ClassModel model) {
+        boolean calls = false;
         for (PoolEntry entry : model.constantPool()) {
-            if (entry instanceof StringEntry text && steps.contains(text.stringValue())) {
-                mentioned.add(text.stringValue());
-            }
+            calls |= entry instanceof MemberRefEntry called && !takersOf(called).isEmpty();
+            anyName |= entry instanceof MethodHandleEntry handle
+                    && !takersOf(handle.reference()).isEmpty();
         }
-        model.methods().forEach(this::read);
+        if (calls) {
+            model.methods().forEach(this::read);
+        }
+    }
+
+    private List<Taker> takersOf(MemberRefEntry called) {
+        return takers.stream().filter(taker -> taker.isOf(called)).toList();
     }
 
     private void read(MethodModel method) {
-        Set<String> names = new HashSet<>();
-        boolean callsThen = false;
-        for (CodeElement element :
-                method.code().stream().flatMap(code -> code.elementStream()).toList()) {
-            if (element instanceof ConstantInstruction constant
-                    && constant.constantValue() instanceof String text
-                    && steps.contains(text)) {
-                names.add(text);
-            } else if (element instanceof InvokeInstruction call) {
-                callsThen |= call.owner().name().equalsString(WAIT);
+        for (ArgumentOrigins.Origin origin : ArgumentOrigins.in(
+                method,
+                called -> takersOf(called).stream().map(Taker::parameter).toList())) {
+            switch (origin) {
+                case ArgumentOrigins.Text(String text) -> named.add(text);
+                // A bridge's callers may be in the JDK.
+                case ArgumentOrigins.Parameter(int index)
+                when !method.flags().has(AccessFlag.BRIDGE) ->
+                    takers.add(new Taker(
+                            "",
+                            method.methodName().stringValue(),
+                            method.methodType().stringValue(),
+                            index));
+                default -> anyName = true;
             }
-        }
-        if (callsThen) {
-            named.addAll(names);
-            passesNames |= names.isEmpty();
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 public final class Canaries {
     private static final long POLL_MILLIS = 500;
 
+    private final ClientNode client;
     private final Operator operator;
     private final Bundles bundles;
     private final StepCheck stepCheck;
@@ -27,6 +28,7 @@ public final class Canaries {
     }
 
     public Canaries(ClientNode client, Operator operator) {
+        this.client = client;
         this.operator = operator;
         this.bundles = new Bundles(client, operator);
         this.stepCheck = new StepCheck(client, operator);
@@ -98,8 +100,9 @@ public final class Canaries {
 
     /** Waits for as long as it runs, and tells {@code progress} how it stands. */
     public CanaryStatus await(long id, Consumer<CanaryStatus> progress) {
+        long era = Operator.await(client.era());
         while (!Thread.currentThread().isInterrupted()) {
-            CanaryStatus canary = poll(id);
+            CanaryStatus canary = poll(id, era);
             if (!canary.running()) {
                 return canary;
             }
@@ -109,11 +112,24 @@ public final class Canaries {
         throw lostSight("it was interrupted");
     }
 
-    private CanaryStatus poll(long id) {
+    private CanaryStatus poll(long id, long era) {
+        CanaryStatus canary;
         try {
-            return ask(id, new RosterRequest.ListBundles());
+            canary = ask(id, new RosterRequest.ListBundles());
         } catch (HopmailException e) {
+            requireEra(era);
             throw e.problem() == Problem.CONFLICT ? e : lostSight(String.valueOf(e.getMessage()));
+        }
+        requireEra(era);
+        return canary;
+    }
+
+    /** In another era its id may be another canary's. */
+    private void requireEra(long era) {
+        if (Operator.await(client.era()) != era) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "the cluster has been restored, which ends a canary; see which version is active with: hopmail deploy --list");
         }
     }
 
@@ -139,6 +155,8 @@ public final class Canaries {
     }
 
     private static HopmailException lostSight(String why) {
-        return new HopmailException(Problem.TIMEOUT, "the canary goes on by itself, but waiting for it failed: " + why);
+        return new HopmailException(
+                Problem.TIMEOUT,
+                "the canary goes on by itself unless the cluster is restored, but waiting for it failed: " + why);
     }
 }

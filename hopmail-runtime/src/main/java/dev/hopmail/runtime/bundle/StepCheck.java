@@ -85,6 +85,8 @@ final class StepCheck {
         List<DeclaredStep> dropped = active.stream()
                 .filter(step -> !kept.contains(step) && step.name().length() <= Limits.STEP_CHARS)
                 .toList();
+        // First, since a host that switches during the search could have begun a wait that it misses.
+        List<String> late = dropped.isEmpty() ? List.of() : LateHosts.withAgents(client, operator, stored.active());
         for (DeclaredStep step : dropped) {
             List<String> waiting = find(AgentFilter.all().waitingFor(step.name()), step, name);
             if (!waiting.isEmpty()) {
@@ -110,6 +112,14 @@ final class StepCheck {
                         Problem.CONFLICT,
                         "%s lacks the step %s. No agent waits for it now, but version %d may begin such a wait until each host has switched. First deploy a version that has the step and begins no wait for it, or %s"
                                 .formatted(name, step, stored.active(), OVERRIDE));
+            }
+            for (String host : late) {
+                if (!find(AgentFilter.all().onHost(host), step, name).isEmpty()) {
+                    throw new HopmailException(
+                            Problem.CONFLICT,
+                            "%s lacks the step %s, and %s may still run an older version than %d, which could begin such a wait. Try again once that host is up and has fetched it, move its agents away, or %s"
+                                    .formatted(name, step, host, stored.active(), OVERRIDE));
+                }
             }
         }
     }

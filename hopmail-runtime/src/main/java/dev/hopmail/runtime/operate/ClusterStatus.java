@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version of the map
  * @param trial whether it is all on one machine, and so cannot survive losing that
- * @param healthy whether it is {@link #whole}, every server answers, no group is stalled and there is no alert
+ * @param healthy whether it is {@link #whole}, every server answers, no group is stalled and there is no alert but of rejected mail
  * @param backlogs those that last, with the least time left first, and then the largest
  * @param balancingOff an operator has stopped the roster from moving hosts by itself
  * @param cannotSurvive the failures that would stall a group, even with all its members well
@@ -270,7 +270,7 @@ public record ClusterStatus(
         boolean healthy = whole(groups, hosts)
                 && groups.stream().noneMatch(Group::stalled)
                 && servers.stream().allMatch(Server::up)
-                && alerts.isEmpty();
+                && alerts.stream().allMatch(Rejections::isRejection);
         return new ClusterStatus(
                 map.cluster(),
                 map.version(),

@@ -30,7 +30,7 @@ class ClusterStatusTest {
             0);
 
     private static MemberStatus leader(boolean knowsOfDrain, String... unheard) {
-        return leader(new DepotStatus.HostStatus("host", true, knowsOfDrain, 0, 0, 0, false), List.of(), unheard);
+        return leader(new DepotStatus.HostStatus("host", true, knowsOfDrain, 0, 0, 0, false, 0), List.of(), unheard);
     }
 
     private static MemberStatus leader(
@@ -115,7 +115,7 @@ class ClusterStatusTest {
     @Test
     void anAgentsRejectionsMakeOneAlert() {
         var alert = new DepotStatus.Alert("rejected", "crew", "it has rejected a message from a: no");
-        var host = new DepotStatus.HostStatus("host", true, true, 0, 0, 0, false);
+        var host = new DepotStatus.HostStatus("host", true, true, 0, 0, 0, false, 0);
 
         assertThat(status(leader(host, List.of(), List.of(alert, alert)), follower("b"), follower("c"))
                         .alerts())
@@ -127,7 +127,7 @@ class ClusterStatusTest {
     @CsvSource({"false, false, false", "false, true, false", "true, true, false", "true, false, true"})
     void aHostThatMayStillSendACommandIsNotSafe(boolean up, boolean unknown, boolean safe) {
         MemberStatus leader = leader(
-                new DepotStatus.HostStatus("host", up, true, 0, 0, 0, false),
+                new DepotStatus.HostStatus("host", up, true, 0, 0, 0, false, 0),
                 List.of(new DepotStatus.HeldCommand("host", "crew", unknown)));
 
         assertThat(safe(leader, follower("b"), follower("c"))).isEqualTo(safe);
@@ -255,7 +255,7 @@ class ClusterStatusTest {
 
     @Test
     void aHostIsNotSafeWhileEventsWaitInItsSpool() {
-        MemberStatus leader = leader(new DepotStatus.HostStatus("host", true, true, 0, 0, 0, true), List.of());
+        MemberStatus leader = leader(new DepotStatus.HostStatus("host", true, true, 0, 0, 0, true, 0), List.of());
 
         assertThat(safe(leader, follower("b"), follower("c"))).isFalse();
         assertThat(status(leader, follower("b"), follower("c")).alerts())

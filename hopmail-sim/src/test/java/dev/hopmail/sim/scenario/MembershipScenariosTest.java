@@ -196,6 +196,7 @@ class MembershipScenariosTest {
                         0,
                         0,
                         "",
+                        0,
                         0));
                 link.send(frame);
             }

@@ -80,15 +80,14 @@ class ShortAlertsTest {
         assertThat(laterEvents()).containsSubsequence("failing-effect crew", "alert-ended crew");
     }
 
-    @KnownIssue
+    @Test
     void soIsAHostsAlertOfAMoment() {
         rig.create("crew", "host-1");
         rig.machine("host-1").cutPower();
         rig.world.runUntil(() -> rig.alerts().contains("unseated host-1"), 30 * World.SECOND);
         assertThat(rig.alerts()).contains("unseated host-1");
 
-        List<String> events = laterEvents();
-        ExpectedFailure.rightBehaviour(() -> assertThat(events).contains("unseated host-1"));
+        assertThat(laterEvents()).contains("unseated host-1");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
@@ -126,7 +125,7 @@ final class ThinLineTest {
         assertThat(downloads.has(1)).isFalse();
     }
 
-    @KnownIssue
+    @Test
     void anAgentThatWasIdleSinceItsHostRestartedRunsOnDuringTheDownload() {
         rig.machine(THIN).kill();
         rig.cluster.restart(rig.machine(THIN));
@@ -138,7 +137,7 @@ final class ThinLineTest {
         double seconds = secondsToTrip("local", "trip");
 
         assertThat(rig.hostOf("local")).isEqualTo(THIN);
-        rightBehaviour(() -> assertThat(seconds).isLessThan(2));
+        assertThat(seconds).isLessThan(2);
     }
 
     @Test

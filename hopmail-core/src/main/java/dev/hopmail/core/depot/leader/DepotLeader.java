@@ -707,7 +707,10 @@ public final class DepotLeader implements DepotEvents {
         }
         if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
             status(_ -> {});
-        } else if (ticks % AlertEvents.GLANCE_TICKS == 0) {
+        }
+        long hostTroubles = rescue.declaredDown() + uplinks.complaints();
+        if (alertEvents.needsGlance(hostTroubles, admission.behind(), outboxes.holdsSenders())
+                || (ticks % AlertEvents.GLANCE_TICKS == 0 && ticks % AlertEvents.INTERVAL_TICKS != 0)) {
             alertEvents.raise(status(new Census.Alerts(survey)).alerts());
         }
     }

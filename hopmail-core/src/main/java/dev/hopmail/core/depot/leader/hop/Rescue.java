@@ -54,6 +54,7 @@ public final class Rescue {
     private Iterator<Resident> inherited = Collections.emptyIterator();
     private boolean rescuing;
     private long ticks;
+    private long declaredDown;
 
     public Rescue(
             GroupContext<DepotRecord> context,
@@ -112,6 +113,11 @@ public final class Rescue {
     /** Its host has its copy. */
     public void loaded(Resident agent) {
         stragglers.answered(agent);
+    }
+
+    /** How often it has declared a host down. */
+    public long declaredDown() {
+        return declaredDown;
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
@@ -264,6 +270,7 @@ public final class Rescue {
         context.count(Counter.HOSTS_FAILED);
         context.event("host-down", session.host, "declared down, with " + session.agents.size() + " agents");
         session.down = true;
+        declaredDown++;
         destinations.lost(session.host);
         Uplinks.Uplink uplink = uplinks.of(session.host);
         if (uplink != null) {

@@ -65,6 +65,7 @@ public final class Uplinks {
 
         public long timersHeldMicros;
         public long codeLateSeconds;
+        public long bundle;
         private long eventsLost;
         private long spooling;
         private String unreachable = "";
@@ -179,6 +180,7 @@ public final class Uplinks {
     private long ticks;
     private long tickedAt;
     private long wakings;
+    private long complaints;
     private long bundle;
     private @Nullable Canary canary;
 
@@ -236,6 +238,11 @@ public final class Uplinks {
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.recount();
             uplink.codeLateSeconds = beat.codeLateSeconds();
+            uplink.bundle = beat.bundle();
+            if ((uplink.eventsLost == 0 && beat.eventsLost() > 0)
+                    || (uplink.unreachable.isEmpty() && !beat.unreachable().isEmpty())) {
+                complaints++;
+            }
             uplink.eventsLost = beat.eventsLost();
             uplink.spooling = beat.spooling();
             uplink.unreachable = beat.unreachable();
@@ -404,6 +411,11 @@ public final class Uplinks {
     /** How often a host has stopped resting. */
     public long wakings() {
         return wakings;
+    }
+
+    /** How often a host has begun to report lost events, or a device that is out of reach. */
+    public long complaints() {
+        return complaints;
     }
 
     public long ticks() {

@@ -574,6 +574,10 @@ public final class OutboxSender {
     }
 
     /** Says what is being held back, and why. */
+    public boolean holdsSenders() {
+        return shares.sendersHeld() > 0;
+    }
+
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         long now = context.env().nanos();
         for (Channel channel : channels.active()) {

@@ -33,6 +33,7 @@ public final class AlertEvents implements Reviewer {
     private final GroupContext<?> context;
     private Set<Key> standing = new LinkedHashSet<>();
     private final Map<String, Integer> seenSinceLook = new HashMap<>();
+    private long knownHostTroubles;
 
     public AlertEvents(GroupContext<?> context) {
         this.context = context;
@@ -89,6 +90,25 @@ public final class AlertEvents implements Reviewer {
     private boolean isNews(String kind, Resident agent) {
         return !standing.contains(new Key(kind, agent.name))
                 && seenSinceLook.merge(kind, 1, Integer::sum) <= Census.MAX_ALERTS;
+    }
+
+    /**
+     * Asked in each tick. Says whether an alert may just have begun that could end before the next glance. The others tell
+     * that something has lasted too long, and so begin with the glance that finds it.
+     *
+     * @param hostTroubles a count of the troubles that hosts have had
+     */
+    public boolean needsGlance(long hostTroubles, boolean overloaded, boolean sendersHeld) {
+        boolean news = hostTroubles != knownHostTroubles;
+        knownHostTroubles = hostTroubles;
+        return news
+                || (overloaded && isNewsOfDepot("overloaded"))
+                || (sendersHeld && isNewsOfDepot("senders-held"))
+                || (context.headroom().spare() < 0 && isNewsOfDepot("memory"));
+    }
+
+    private boolean isNewsOfDepot(String kind) {
+        return standing.size() < MOST_STANDING && !standing.contains(new Key(kind, "group-" + context.group()));
     }
 
     /** Takes some of the present alerts, and so ends none. */

@@ -226,7 +226,8 @@ public final class Census {
                     others,
                     parked,
                     offset,
-                    session.uplink != null && session.uplink.isSpooling()));
+                    session.uplink != null && session.uplink.isSpooling(),
+                    session.uplink == null ? 0 : session.uplink.bundle));
             if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
                         "parked",

@@ -43,10 +43,15 @@ public final class Rejections {
         }
     }
 
+    /** Whether that alert only tells what an agent's code has chosen to do, and so needs no operator. */
+    public static boolean isRejection(DepotStatus.Alert alert) {
+        return alert.kind().equals(KIND);
+    }
+
     /** Those alerts of many depots, with one in place of all that a hopping agent's rejections have raised. */
     public static List<DepotStatus.Alert> merged(List<DepotStatus.Alert> alerts) {
         Map<String, List<DepotStatus.Alert>> byAgent = alerts.stream()
-                .filter(alert -> alert.kind().equals(KIND))
+                .filter(Rejections::isRejection)
                 .collect(Collectors.groupingBy(DepotStatus.Alert::subject, LinkedHashMap::new, Collectors.toList()));
         return Stream.concat(
                         alerts.stream().filter(alert -> !alert.kind().equals(KIND)),
