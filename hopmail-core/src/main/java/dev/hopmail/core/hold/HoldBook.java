@@ -1,5 +1,6 @@
 package dev.hopmail.core.hold;
 
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HoldBook {
     private static final int SPARE_STOPS = 100;
+    private static final String ADVICE = ". Release some, or hold a whole region";
 
     private final HoldSet active = new HoldSet();
     private final SequencedSet<String> released = new LinkedHashSet<>();
@@ -41,17 +43,44 @@ public final class HoldBook {
         return active.get(hold.id()) == null && !wasReleased(hold.id());
     }
 
-    /** Throws unless a client may place that hold. No number of other holds keeps out an emergency stop. */
-    public void admit(Hold hold) {
+    /**
+     * Throws unless a client may place that hold. No number of other holds keeps out an emergency stop. A caller who may hold only in
+     * some regions must leave as many free as its region has, so that it keeps out no other region's.
+     */
+    public void admit(Hold hold, boolean byRegionsHolder, Topology topology) {
+        HoldScope scope = hold.scope();
         if (wasReleased(hold.id())) {
             throw new HopmailException(Problem.CONFLICT, "hold " + hold.id() + " has been released");
+        } else if (!lacks(hold)) {
+            return;
         }
-        int most = Hold.MOST + (hold.scope().equals(HoldScope.EVERYTHING) ? SPARE_STOPS : 0);
-        if (lacks(hold) && active.size() >= most) {
+        int spare = scope.equals(HoldScope.EVERYTHING) ? SPARE_STOPS : isFirstStopOfRegion(scope) ? SPARE_STOPS / 2 : 0;
+        int free = Hold.MOST + spare - active.size();
+        if (free <= 0) {
+            throw new HopmailException(Problem.CONFLICT, "a cluster may have " + Hold.MOST + " holds" + ADVICE);
+        }
+        String region = regionOf(scope, topology);
+        if (byRegionsHolder && spare == 0 && countIn(region, topology) >= free) {
             throw new HopmailException(
                     Problem.CONFLICT,
-                    "a cluster may have " + Hold.MOST + " holds. Release some, or hold a whole host or region");
+                    "region " + region + " has as many holds as are left of the cluster's " + Hold.MOST + ADVICE);
         }
+    }
+
+    private boolean isFirstStopOfRegion(HoldScope scope) {
+        return scope.host().isEmpty()
+                && scope.device().isEmpty()
+                && active.on("").noneMatch(other -> other.scope().equals(scope));
+    }
+
+    private long countIn(String region, Topology topology) {
+        return active.all().stream()
+                .filter(other -> regionOf(other.scope(), topology).equals(region))
+                .count();
+    }
+
+    private static String regionOf(HoldScope scope, Topology topology) {
+        return scope.region().isEmpty() ? topology.regionOfHost(scope.host()) : scope.region();
     }
 
     /** Says whether that changed anything. */

@@ -52,7 +52,7 @@ public sealed interface HoldRequest extends Request {
      *
      * @param key makes the hold's id, with the rest. So every group gives it the same one, and no id has two meanings
      * @param person empty for the caller
-     * @param confined see {@link Hold#confined}. The member that takes the request sets it
+     * @param confined its caller may hold only in some regions. The member that takes the request sets it
      */
     @Tag(200)
     @Since(8)
@@ -69,8 +69,7 @@ public sealed interface HoldRequest extends Request {
         /** This, reaching no further than that caller's grants. */
         public Place limitedTo(Identity caller, Topology topology) {
             boolean limited = Access.refusal(caller, Need.everywhere(Right.HOLD), topology) != null;
-            return new Place(
-                    key, scope, person, reason, limited && !scope.device().isEmpty());
+            return new Place(key, scope, person, reason, limited);
         }
 
         /** Throws {@link IllegalArgumentException} if it is past a limit. */
@@ -82,7 +81,7 @@ public sealed interface HoldRequest extends Request {
                     reason,
                     caller,
                     Instant.EPOCH.plus(micros, ChronoUnit.MICROS),
-                    confined));
+                    confined && !scope.device().isEmpty()));
         }
 
         public String id() {

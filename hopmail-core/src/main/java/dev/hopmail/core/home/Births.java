@@ -176,7 +176,8 @@ final class Births {
                     0,
                     context.env().micros(),
                     wish.records(),
-                    wish.awaitedSeq());
+                    wish.awaitedSeq(),
+ wish.granted());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, permit, created, refused));

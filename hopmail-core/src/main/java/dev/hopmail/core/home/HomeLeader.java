@@ -1,5 +1,7 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.node.Right;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Access;
@@ -102,8 +104,11 @@ final class HomeLeader {
                 Ticket ticket = desk.ticket(link, id, caller);
                 Newborn wish = new Newborn(
                         create.agent(), create.type(), create.host(), "@" + caller.name(), create.first(), List.of());
+                boolean sendsByGrant = create.first() != null
+                        && !caller.has(Right.SEND)
+                        && context.env().levels().has(Feature.ONE_VERDICT);
                 births.create(
-                        wish,
+                        wish.sentBy(sendsByGrant ? context.topology().map().rules().essence(caller) : null),
                         create.token(),
                         () -> context.topology().revokes(caller)
                                 ? ServerAnswer.Refused.revoked(caller)

@@ -49,7 +49,7 @@ final class HoldDesk {
         String id = switch (request) {
             case HoldRequest.Place place -> {
                 Hold hold = place.hold(decision.caller, decision.micros);
-                decision.state.holds.book.admit(hold);
+                decision.state.holds.book.admit(hold, place.confined(), decision.state.topology());
                 adopt(decision, List.of(hold));
                 yield hold.id();
             }

@@ -76,13 +76,21 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return opensLane() ? new Envelope(to, seek, via, legs, forwards, true, body) : this;
     }
 
+    /** Not under a grant, which could cover the copy after the first has been denied. */
     private boolean opensLane() {
-        return body instanceof Body.Query query && query.op() instanceof AgentRequest.Open;
+        return body instanceof Body.Query query
+                && query.op() instanceof AgentRequest.Open
+                && query.ticket().granted() == null;
     }
 
     @Override
     public long orderKey() {
         return to.hashCode();
+    }
+
+    /** For the log, once its caller's grants have been held against the host of that incarnation. */
+    public Envelope judgedAt(long incarnation) {
+        return new Envelope(to, incarnation, via, legs, forwards, missed, body);
     }
 
     public Envelope byPointer(long incarnation) {

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -346,5 +347,46 @@ class ApprovalsTest extends GrantedGrid {
 
         assertThat(grid.attempts).isNotEmpty().map(Connector.Command::id).isSubsetOf(approved);
         assertThat(grid.statuses()).contains(Outcome.Status.CONFIRMED, Outcome.Status.EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesASenderWhoHasLostTheRightToSend(boolean creates) {
+        grant("user:eve", "send,operate", "", "");
+        ClientNode eve = person("eve");
+        int close = grid.script(turn -> turn.effect(close("host-1")));
+        if (creates) {
+            grid.await(eve.create("new", "Crew", "host-1", close));
+        } else {
+            // Its lane has gone, and its agent has changed depot twice, before the turn.
+            grid.await(grid.client.pause(CREW));
+            grid.await(eve.sender("user:eve/desk").send(CREW, close));
+            grid.await(grid.client.closeLanes(CREW, "user:eve"));
+            grid.await(grid.client.move(CREW, farHost()));
+            grid.await(grid.client.move(CREW, "host-1"));
+            grid.await(grid.client.resume(CREW));
+        }
+        grid.runSeconds(1);
+        assertThat(waiting()).map(ApprovalRequest::requester).containsExactly("user:eve");
+
+        remove("user:eve", "send", "", "");
+        waiting().forEach(request -> approve(bob, request));
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.outcomes).singleElement().matches(end -> end.detail().contains("lacks the right to send"));
+    }
+
+    @Test
+    void aRegionsSenderStillCountsOnceItsAgentHasHoppedOn() {
+        grant("user:eve", "send", near, "");
+        grid.await(person("eve").sender("user:eve").send(CREW, grid.script(turn -> {
+            turn.hop(elsewhere);
+            turn.effect(close(elsewhere));
+        })));
+        grid.runSeconds(3);
+
+        approve(bob, waiting().getFirst());
+
+        assertThat(grid.operated).containsExactly("close@" + elsewhere);
     }
 }

@@ -1,5 +1,11 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.client.Revocation;
+import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.node.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
@@ -50,6 +56,7 @@ class CountedSizesTest {
         LANES("lanes"),
         OPEN_LANES("outside"),
         CLOSED_LANES("closedLanes"),
+        GRANTED_SENDERS("grantedSenders"),
         SOURCES("sources"),
         EFFECTS("effects"),
         PAUSES("health"),
@@ -130,6 +137,17 @@ class CountedSizesTest {
                 Sender sender = new ReceiptSender(rig.client.sender("ops/" + name));
                 rig.await(sender.ask("keeper", "once"));
                 rig.await(rig.client.closeLanes("keeper", "ops/" + name));
+            }
+            case GRANTED_SENDERS -> {
+                Identity person = new Identity(Identity.Role.GRANTED, "user:" + name, List.of(NAMES.getFirst()));
+                var grants = RightGrant.of("group:" + NAMES.getFirst(), List.of("send"), "", "");
+                rig.await(Revocation.ofPolicy(
+                        rig.client,
+                        rig.client.call(ClusterMap.ROSTER, new RosterRequest.GrantRights(grants, true, false))));
+                rig.await(rig.client.pause("keeper"));
+                ClientNode client = rig.cluster.connect(rig.cluster.addClientMachine(), Duration.ofSeconds(10), person);
+                rig.await(client.sender(person.name()).send("keeper", "waits"));
+                client.close();
             }
             case SOURCES ->
                 rig.await(new ReceiptSource(rig.client

@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Instant;
+import dev.hopmail.sim.cluster.SimServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -165,5 +168,31 @@ class RestoredHoldsTest extends HeldGrid {
         assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("a hold has been placed");
         grid.runSeconds(8);
         assertStopped(closeAt("host-1"), later.hold().id());
+    }
+
+    @Test
+    void aHostThatHasHandedInItsHoldsCanThenHoldOnlyItself() {
+        restoreUnreviewed(new Backup(grid.cluster));
+        review();
+        HoldScope region = HoldScope.ofRegion(grid.cluster.topology().regionOfHost("host-2"));
+        AtomicInteger made = new AtomicInteger();
+        grid.cluster.network().forge((from, frame) -> {
+            if (!(frame instanceof HostFrame.Offer offer && from.name().equals("host-2"))) {
+                return frame;
+            }
+            Hold forged = new Hold("h-" + made.incrementAndGet(), region, "Ana", "work", "ops", Instant.EPOCH);
+            return new HostFrame.Offer(offer.term(), offer.pairs(), offer.holds(), List.of(forged));
+        });
+
+        for (int session = 0; session < 2; session++) {
+            SimServer leader = grid.cluster.leadingServer(depotOf("host-2")).orElseThrow();
+            leader.machine().kill();
+            grid.cluster.restart(leader.machine());
+            grid.runSeconds(8);
+        }
+
+        assertThat(made).hasValueGreaterThan(1);
+        assertThat(holds()).map(status -> status.hold().scope()).containsExactly(HoldScope.ofHost("host-2"));
+        assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
     }
 }

@@ -1,5 +1,9 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.client.Hold;
+import dev.hopmail.core.call.ServerAnswer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -375,5 +379,61 @@ class RightsTest extends GrantedGrid {
         AuditPage page = grid.await(grid.client.auditFeed(cursor, 100));
         assertThat(page.gaps()).singleElement().matches(gap -> gap.detail().contains("restore"));
         assertThat(page.entries()).map(AuditEntry::action).contains("restore").doesNotContain("lost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsSavedJustBehindAHopOutOfTheRegion(boolean mail) {
+        change(new RosterRequest.MoveHosts(List.of(elsewhere), depotOf("host-1")));
+        grid.runSeconds(10);
+        grant("user:ana", "send,operate", near, "");
+        ClientNode ana = person("ana");
+        Sender lane = new ReceiptSender(ana.sender("user:ana"));
+        int nothing = grid.script(_ -> {});
+        Set<Long> savedAs = new HashSet<>();
+        grid.cluster.network().tap((_, _, frame, _) -> {
+            if (frame instanceof CallFrame.Return back
+                    && (back.answer() instanceof AgentAnswer.Posted || back.answer() instanceof ServerAnswer.Done)
+                    && back.incarnation() > 0) {
+                savedAs.add(back.incarnation());
+            }
+            return true;
+        });
+        Set<Long> inRegion = new HashSet<>();
+
+        for (int head = 0; head < 40; head++) {
+            inRegion.add(grid.await(grid.client.move(CREW, "host-1")).incarnation());
+            grid.await(lane.send(CREW, nothing));
+            grid.runSeconds(1);
+            var move = grid.client.move(CREW, elsewhere);
+            grid.runSeconds(head * 0.000_4);
+            CompletableFuture<?> request = mail ? lane.send(CREW, nothing) : ana.resume(CREW);
+            grid.await(move);
+            grid.await(request.handle((_, _) -> true));
+        }
+
+        assertThat(savedAs).isNotEmpty().isSubsetOf(inRegion);
+    }
+
+    @Test
+    void aRegionsHolderLeavesRoomForOtherRegionsAndCanStillStopItsOwn() {
+        String far = grid.cluster.topology().regionOfHost(elsewhere);
+        grant("user:ana", "hold", near, "");
+        grant("user:bob", "hold", far, "");
+        ClientNode ana = person("ana");
+
+        assertThatThrownBy(() -> {
+                    for (int fuse = 0; ; fuse++) {
+                        grid.await(ana.hold(new HoldScope(near, "", "fuse-" + fuse), "", "work"));
+                        grid.await(ana.hold(new HoldScope("", "host-1", "tap-" + fuse), "", "work"));
+                    }
+                })
+                .hasMessageContaining("Release some");
+
+        assertThat(holds().size()).isEqualTo(Hold.MOST / 2);
+        assertThat(grid.await(person("bob").hold(new HoldScope(far, "", "tie"), "", "work")))
+                .matches(HoldStatus::inForce);
+        assertThat(grid.await(ana.hold(HoldScope.ofRegion(near), "", "fire"))).matches(HoldStatus::inForce);
+        assertThat(hold(new HoldScope(near, "", "tie"))).matches(HoldStatus::inForce);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.group.GroupFrame;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,5 +105,27 @@ class TrueRefusalsTest extends GrantedGrid {
             assertThat(grid.await(person("ana").topology()).map().rules().grants())
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void aLaneWhoseOpeningWasDeniedStaysShut() {
+        grant("user:ana", "send", grid.cluster.topology().regionOfHost(elsewhere), "");
+        ClientNode ana = person("ana");
+        grid.await(ana.topology());
+        // The home can then only guess who leads the depot, and keeps what it sends there.
+        SimServer depot = grid.cluster.leadingServer(depotOf("host-1")).orElseThrow();
+        long boot = depot.members().get(depotOf("host-1")).member().logStatus().boot();
+        Runnable announce =
+                grid.cluster.network().hold(frame -> frame instanceof GroupFrame.Leading word && word.boot() == boot);
+        grid.runSeconds(5);
+        assertDenied(ana.openLane("user:ana", CREW), "lacks the right to send crew");
+
+        grid.await(grid.client.call(
+                ClusterMap.ROSTER, new RosterRequest.GrantRights(grants("user:ana", "send", "", ""), true, false)));
+        grid.runSeconds(0.3);
+        announce.run();
+        grid.runSeconds(3);
+
+        assertThat(grid.await(grid.client.lanes(CREW))).noneMatch(lane -> lane.sender().equals("user:ana"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -63,11 +64,13 @@ public record AgentImage(
         @Since(7) List<OrderEnd> orderEnds,
         @Since(7) long pausedUnder,
         @Since(7) List<Long> numberedAtMoves,
-        @Since(7) @Nullable FirstMessage awaitedFirst)
+        @Since(7) @Nullable FirstMessage awaitedFirst,
+        @Since(9) Map<String, GrantedSender> grantedSenders)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
         Payload first = newborn.first();
+        Identity granted = newborn.granted();
         List<Entry.Letter> letters = newborn.letters();
         List<Entry> mail = first == null
                 ? List.copyOf(letters)
@@ -114,7 +117,8 @@ public record AgentImage(
                 List.of(),
                 0,
                 List.of(),
-                FirstMessage.of(newborn));
+                FirstMessage.of(newborn),
+                granted == null ? Map.of() : Map.of(granted.name(), new GrantedSender(granted, newborn.host())));
     }
 
     /** Without all that {@link AgentParts} writes apart. */
@@ -159,7 +163,8 @@ public record AgentImage(
                 orderEnds,
                 pausedUnder,
                 numberedAtMoves,
-                awaitedFirst);
+                awaitedFirst,
+                grantedSenders);
     }
 
     @Override

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param requester the client whose own message the recording turn handled. It is empty for any other input, such as another
  *     agent's mail, a source's record or a timer, since whoever approves might be the one who set that off
  * @param granted those of the approvers who relied on a grant, which may be taken back
+ * @param sender the requester, if it relied on one
  */
 public record Backers(
-        String requester, List<String> approvers, @Since(9) List<Identity> granted) {
-    static final Backers NONE = new Backers("", List.of(), List.of());
+        String requester, List<String> approvers, @Since(9) List<Identity> granted, @Since(9) @Nullable GrantedSender sender) {
+    static final Backers NONE = new Backers("", List.of(), List.of(), null);
     private static final int NEEDED = 2;
 
     /** For a command that the agent recorded on that input, or null if no client asked for it. */
@@ -31,9 +32,10 @@ public record Backers(
         // A device's name is enough, since below level 8 its source may have been forgotten while the event waited.
         boolean record = agent.sources.containsKey(sender)
                 || !DeviceNames.deviceOf(sender).isEmpty();
+        String client = sender.split("/", 2)[0];
         return record || Skips.wasResent(agent, input)
                 ? null
-                : new Backers(sender.split("/", 2)[0], List.of(), List.of());
+                : new Backers(client, List.of(), List.of(), agent.grantedSenders.get(client));
     }
 
     public int missing() {
@@ -59,6 +61,7 @@ public record Backers(
         return new Backers(
                 requester,
                 Stream.concat(approvers.stream(), Stream.of(approver)).toList(),
-                Stream.concat(granted.stream(), Stream.ofNullable(byGrant)).toList());
+                Stream.concat(granted.stream(), Stream.ofNullable(byGrant)).toList(),
+sender);
     }
 }

@@ -45,7 +45,7 @@ public final class ClientRules {
     Answer apply(Resident agent, Body.Query query) {
         return switch (query.op()) {
             case AgentRequest.Open open -> open(agent, open, query.ticket().caller());
-            case AgentRequest.Post post -> post(agent, post);
+            case AgentRequest.Post post -> post(agent, post, query.ticket());
             case AgentRequest.Ingest ingest ->
                 SourceRules.ingest(rules, agent, ingest, query.ticket().caller());
             case AgentRequest.Close close -> close(agent, close, query.ticket().caller());
@@ -122,7 +122,7 @@ public final class ClientRules {
         return new Identity(Identity.Role.SEND, name);
     }
 
-    private Answer post(Resident agent, AgentRequest.Post post) {
+    private Answer post(Resident agent, AgentRequest.Post post, Ticket ticket) {
         OutsideLane lane = agent.outside.get(post.sender());
         if (lane == null || lane.epoch() != post.epoch()) {
             return fenced(post.sender());
@@ -142,6 +142,9 @@ public final class ClientRules {
         }
         if (QueueCaps.refuses(rules, agent, "@" + post.sender())) {
             return full(agent);
+        }
+        if (Feature.ONE_VERDICT.existsAt(rules.format)) {
+            GrantedSender.note(agent, ticket.caller(), ticket.granted());
         }
         long entry = agent.mailbox().nextNumber();
         if (!rules.follows(OldRule.STRAYS_SEARCHED)) {

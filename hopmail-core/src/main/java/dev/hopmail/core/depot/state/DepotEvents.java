@@ -104,7 +104,7 @@ public interface DepotEvents {
     /** A client's operation was applied. A null answer means that it has yet to take effect. */
     default void answered(Resident agent, Envelope envelope, Ticket ticket, @Nullable Answer answer) {}
 
-    /** Its agent left between the proposal and now. */
+    /** Its agent left between the proposal and now, or changed host under a grant. */
     default void missed(Envelope envelope) {}
 
     default void pointerExpired() {}

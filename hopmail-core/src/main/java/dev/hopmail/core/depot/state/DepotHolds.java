@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.core.hold.HoldFrame;
@@ -22,6 +23,9 @@ public final class DepotHolds {
 
     /** The ids that the roster's last book did not have. Only its word that one was released ends it. */
     private final Set<String> unlisted = new LinkedHashSet<>();
+
+    /** The hosts that have told it of their holds since the restore. */
+    private final Set<String> handedIn = new LinkedHashSet<>();
 
     private long version;
 
@@ -52,8 +56,19 @@ public final class DepotHolds {
         return new HoldFrame.Ask(version, digest, own);
     }
 
-    void place(List<Hold> holds, DepotEvents events) {
-        List<Hold> added = holds.stream().filter(book::add).toList();
+    public boolean hasHandedIn(String host) {
+        return handedIn.contains(host);
+    }
+
+    long footprint() {
+        return book.footprint() + past.footprint() + (long) Footprint.NAME * handedIn.size();
+    }
+
+    void place(DepotRecord.PlaceHolds record, DepotEvents events) {
+        if (!record.host().isEmpty()) {
+            handedIn.add(record.host());
+        }
+        List<Hold> added = record.holds().stream().filter(book::add).toList();
         added.forEach(hold -> unlisted.add(hold.id()));
         events.holdsChanged(added, List.of());
     }
@@ -79,6 +94,7 @@ public final class DepotHolds {
         version = 0;
         book.forgetRestore();
         past.clear();
+        handedIn.clear();
         unlisted.clear();
         book.active().all().forEach(hold -> unlisted.add(hold.id()));
     }
@@ -86,10 +102,10 @@ public final class DepotHolds {
     /** Empty if it has never had anything to do with holds, so that an older level's snapshot has no such item. */
     Optional<DepotItem> asItem() {
         List<String> released = book.lastReleased(REMEMBERED);
-        return version == 0 && book.active().isEmpty() && released.isEmpty()
+        return version == 0 && book.active().isEmpty() && released.isEmpty() && handedIn.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new DepotItem.Holds(
-                        version, book.active().all(), List.copyOf(unlisted), released, past.imageAfter(0)));
+                        version, book.active().all(), List.copyOf(unlisted), released, past.imageAfter(0), List.copyOf(handedIn)));
     }
 
     void restore(DepotItem.Holds item) {
@@ -98,5 +114,6 @@ public final class DepotHolds {
         item.holds().forEach(book::add);
         unlisted.addAll(item.unlisted());
         past.addAll(item.past());
+        handedIn.addAll(item.handedIn());
     }
 }

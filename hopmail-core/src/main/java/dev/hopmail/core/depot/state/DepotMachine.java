@@ -101,7 +101,7 @@ public final class DepotMachine {
             case DepotRecord.Abandon abandon -> effects.abandon(abandon);
             case DepotRecord.CloseAttempts close -> effects.close(close);
             case DepotRecord.Withdraw withdraw -> effects.withdraw(withdraw);
-            case DepotRecord.PlaceHolds place -> rules.state.holds.place(place.holds(), rules.events);
+            case DepotRecord.PlaceHolds place -> rules.state.holds.place(place, rules.events);
             case DepotRecord.LearnHolds news -> rules.state.holds.learn(news, rules.events);
             case DepotRecord.NoteUnknown note ->
                 note.outcomes().forEach(outcome -> rules.state.unknownOutcomes.add(outcome, rules.events));

@@ -234,10 +234,10 @@ public sealed interface DepotRecord {
     @Tag(57)
     record SetRing(String agent, long incarnation, @Nullable Ring ring) implements DepotRecord {}
 
-    /** Holds that the depot takes on its own authority. */
+    /** Holds that the depot takes on its own authority. {@code host} is empty unless one has handed them in after a restore. */
     @Tag(120)
     @Since(8)
-    record PlaceHolds(List<Hold> holds) implements DepotRecord {}
+    record PlaceHolds(List<Hold> holds, @Since(9) String host) implements DepotRecord {}
 
     /** How that version of the roster's book differs from the depot's. It lacks the {@code missing} ones, and has not said why. */
     @Tag(121)

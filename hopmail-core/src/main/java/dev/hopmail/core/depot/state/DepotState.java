@@ -258,8 +258,7 @@ public final class DepotState {
                 + outbound.footprint()
                 + inbound.footprint()
                 + segments.footprint()
-                + holds.book.footprint()
-                + holds.past.footprint()
+                + holds.footprint()
                 + unknownOutcomes.footprint();
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.depot.state.compat.QueueCaps;
@@ -28,7 +29,7 @@ final class MailRules {
 
     void accept(Envelope envelope) {
         Resident agent = rules.state.agent(envelope.to());
-        if (agent == null) {
+        if (agent == null || hasHoppedSinceJudged(agent, envelope)) {
             rules.events.missed(envelope);
             return;
         }
@@ -48,6 +49,14 @@ final class MailRules {
             case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.SlowDown _, Body.AskResolved _ -> {}
         }
         rules.state.recount(agent);
+    }
+
+    /** A hop that was ahead in the log may have left the region of the caller's grant, so the leader must judge again. */
+    private boolean hasHoppedSinceJudged(Resident agent, Envelope envelope) {
+        return envelope.body() instanceof Body.Query query
+                && query.ticket().granted() != null
+                && envelope.seek() != agent.incarnation
+                && Feature.ONE_VERDICT.existsAt(rules.format);
     }
 
     /** One that comes after its attachment has ended does nothing. The leader has then proposed the answer itself. */

@@ -60,6 +60,9 @@ public final class Resident extends AgentHeader {
     /** The last numbers of closed lanes, oldest first. Their senders may not know what was saved. */
     private Map<String, Long> closedLanes;
 
+    /** By client, those who have sent under a grant since its mailbox was last empty. Their lanes may have closed. */
+    Map<String, GrantedSender> grantedSenders = Map.of();
+
     /** Rises with each change of host or of depot, and so orders its locations. */
     public long incarnation;
     /**
@@ -133,7 +136,7 @@ public final class Resident extends AgentHeader {
     /** The footprint of its outside lanes and of what was skipped. Not replicated. */
     long keptBytes;
 
-    /** The names of its open and closed lanes, and the texts of its skips. */
+    /** The names of its open and closed lanes, its granted senders, and the texts of its skips. */
     private int textBytes;
 
     Resident(AgentImage image, MailStore store) {
@@ -179,6 +182,7 @@ public final class Resident extends AgentHeader {
         closedLanes.keySet().forEach(sender -> countName(sender, 1));
         textBytes += textBytesOf(skipped);
         image.sources().forEach(this::markSource);
+        image.grantedSenders().forEach(this::noteGrantedSender);
         ended = image.ended();
     }
 
@@ -261,7 +265,8 @@ public final class Resident extends AgentHeader {
                 orderEnds,
                 pausedUnder,
                 numberedAtMoves,
-                awaitedFirst);
+                awaitedFirst,
+                grantedSenders);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -344,6 +349,22 @@ public final class Resident extends AgentHeader {
     void forgetSource(String source) {
         SourceMark mark = Objects.requireNonNull(sources.remove(source));
         keptBytes -= SourceMark.footprint(source) + mark.extraBytes();
+    }
+
+    void noteGrantedSender(String client, @Nullable GrantedSender sender) {
+        if (sender != null) {
+            grantedSenders = grantedSenders.isEmpty() ? new LinkedHashMap<>(2) : grantedSenders;
+            textBytes += GrantedSender.footprint(sender) - GrantedSender.footprint(grantedSenders.put(client, sender));
+        } else if (!grantedSenders.isEmpty()) {
+            textBytes -= GrantedSender.footprint(grantedSenders.remove(client));
+        }
+    }
+
+    void forgetGrantedSenders() {
+        if (!grantedSenders.isEmpty()) {
+            grantedSenders.values().forEach(sender -> textBytes -= GrantedSender.footprint(sender));
+            grantedSenders = Map.of();
+        }
     }
 
     void closeLane(String sender) {

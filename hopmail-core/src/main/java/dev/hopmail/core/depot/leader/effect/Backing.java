@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.effect;
 
+import dev.hopmail.core.depot.state.GrantedSender;
 import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.ServerAnswer;
@@ -26,6 +27,14 @@ final class Backing {
                 .orElse(null);
         if (barred != null) {
             return barred + " stood behind it, and has been revoked";
+        }
+        GrantedSender sender = backers.sender();
+        // At the host that it sent to, since its agent's hops take no right from it.
+        ServerAnswer.Refused lost = sender == null
+                ? null
+                : Access.refusal(sender.client(), Need.at(Right.SEND, agent.name, sender.host()), topology);
+        if (lost != null) {
+            return "the request by " + backers.requester() + " no longer counts: " + lost.detail();
         }
         Need need = Need.at(Right.APPROVE, agent.name, Binding.hostOf(agent, effect));
         for (Identity approver : backers.granted()) {

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.hold;
 
+import java.util.HashSet;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -37,6 +39,9 @@ public final class HoldKeeper {
     private final DepotHolds holds;
     private final HostSessions hosts;
     private final HoldReports reports;
+    /** The hosts whose holds are on their way into the log. */
+    private final Set<String> handingIn = new HashSet<>();
+
     private boolean learning;
     private long ticks;
     private long askAt;
@@ -52,8 +57,7 @@ public final class HoldKeeper {
     public void call(Identity caller, HoldRequest request, Consumer<Answer> reply) {
         try {
             switch (request) {
-                case HoldRequest.Place place ->
-                    place(place.hold(caller.name(), context.env().micros()), reply);
+                case HoldRequest.Place place -> place(caller, place, reply);
                 case HoldRequest.Read(String id) -> context.confirm(() -> reply.accept(reports.standing(id)));
                 case HoldRequest.Release _, HoldRequest.Recall _ ->
                     throw new IllegalArgumentException("only the roster releases a hold");
@@ -65,8 +69,9 @@ public final class HoldKeeper {
         }
     }
 
-    private void place(Hold hold, Consumer<Answer> reply) {
-        holds.book.admit(hold);
+    private void place(Identity caller, HoldRequest.Place place, Consumer<Answer> reply) {
+        Hold hold = place.hold(caller.name(), context.env().micros());
+        holds.book.admit(hold, place.confined(), context.topology());
         Runnable answer = () -> reply.accept(reports.standing(hold.id()));
         if (holds.book.lacks(hold)) {
             adopt(List.of(hold));
@@ -80,20 +85,33 @@ public final class HoldKeeper {
     public void adopt(List<Hold> heard) {
         List<Hold> news = heard.stream().filter(holds.book::lacks).toList();
         if (!news.isEmpty()) {
-            context.propose(new DepotRecord.PlaceHolds(news));
+            context.propose(new DepotRecord.PlaceHolds(news, ""));
         }
     }
 
-    /** A backup may be older than the holds that a host has kept. In any other era a host's word adds none. */
+    /** A backup may be older than the holds that a host has kept. In any other era a host's word adds none, and in this one it counts once. */
     public void offered(String host, HostFrame.Offer offer) {
-        if (!context.topology().map().statedEra().restored()) {
+        if (!context.topology().map().statedEra().restored() || handingIn.contains(host)) {
             return;
         }
         List<Hold> news =
                 offer.earlierHolds().stream().filter(holds.book::lacks).toList();
         ClusterMap.Host listed = context.topology().host(host);
         boolean reviewed = holds.version() > 0 && holds.book.active().get(Hold.RESTORE) == null;
-        adopt(reviewed ? LateHolds.confined(news, listed == null ? "" : listed.region(), host) : news);
+        List<Hold> taken = reviewed ? LateHolds.confined(news, listed == null ? "" : listed.region(), host) : news;
+        if (!context.env().levels().has(Feature.CONFINED_HOLDS)) {
+            adopt(taken);
+        } else if (!holds.hasHandedIn(host)) {
+            takeFrom(host, taken);
+        } else {
+            LateHolds.onItself(host, taken, holds.book).ifPresent(hold -> takeFrom(host, List.of(hold)));
+        }
+    }
+
+    private void takeFrom(String host, List<Hold> offered) {
+        handingIn.add(host);
+        context.propose(new DepotRecord.PlaceHolds(offered, host));
+        context.afterCommit(() -> handingIn.remove(host));
     }
 
     public void learn(HoldFrame.Book book) {

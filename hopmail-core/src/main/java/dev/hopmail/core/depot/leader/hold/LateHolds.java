@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.hold;
 
+import java.util.Optional;
+import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +25,28 @@ final class LateHolds {
                 .toList();
     }
 
+    /**
+     * For a host that has handed in its holds, and then brings others. It may have its old disk back, or its key may be stolen.
+     * One hold on that host keeps all that they would have stopped there.
+     */
+    static Optional<Hold> onItself(String host, List<Hold> offered, HoldBook book) {
+        HoldScope itself = HoldScope.ofHost(host);
+        return offered.stream()
+                .filter(book::lacks)
+                .map(first -> new Hold(
+                        idOf(first, itself),
+                        itself,
+                        first.person(),
+                        "its host has found more holds from before the restore, so check its devices' permits",
+                        host,
+                        first.placed()))
+                .findFirst()
+                .filter(book::lacks)
+                .filter(_ -> book.active()
+                        .on("")
+                        .noneMatch(other -> other.scope().equals(itself) && other.caller().equals(host)));
+    }
+
     private static boolean isLocal(HoldScope scope, String region) {
         return !scope.host().isEmpty() || (scope.namesPlace() && !region.isEmpty());
     }
@@ -30,14 +54,18 @@ final class LateHolds {
     private static Hold narrowed(Hold hold, String region, String host) {
         HoldScope scope =
                 new HoldScope(region, region.isEmpty() ? host : "", hold.scope().device());
-        String id = UUID.nameUUIDFromBytes((hold.id() + " " + scope.label()).getBytes(StandardCharsets.UTF_8))
-                .toString();
         return new Hold(
-                "h-" + id.substring(id.length() - ID_CHARS),
+                idOf(hold, scope),
                 scope,
                 hold.person(),
                 hold.reason(),
                 hold.caller(),
                 hold.placed());
+    }
+
+    private static String idOf(Hold hold, HoldScope narrowed) {
+        String id = UUID.nameUUIDFromBytes((hold.id() + " " + narrowed.label()).getBytes(StandardCharsets.UTF_8))
+                .toString();
+        return "h-" + id.substring(id.length() - ID_CHARS);
     }
 }

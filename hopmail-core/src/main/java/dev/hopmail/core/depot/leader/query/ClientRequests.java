@@ -136,7 +136,8 @@ public final class ClientRequests implements Reviewer {
                 }
             });
         } else {
-            context.propose(new DepotRecord.Accept(envelope));
+            context.propose(new DepotRecord.Accept(
+                    query.ticket().granted() == null ? envelope : envelope.judgedAt(agent.incarnation)));
         }
     }
 
