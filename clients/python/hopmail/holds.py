@@ -11,6 +11,7 @@ class Hold:
     """A hold, and how far it has got. An empty `device`, `host` or `region` stands for any.
 
     Until `in_force`, the `pending_hosts` may still start commands. `attempts` began earlier, and may still land.
+    A very long list of holds names only some of each, and counts the rest as omitted.
     """
 
     id: str
@@ -25,6 +26,8 @@ class Hold:
     depots_lacking: list[int]
     roster_has_it: bool
     attempts: list[Json]
+    pending_hosts_omitted: int = 0
+    attempts_omitted: int = 0
 
 
 class IncompleteHolds(HopmailError):
@@ -38,4 +41,5 @@ def hold_of(status: Json) -> Hold:
     scope = hold["scope"]
     return Hold(hold["id"], scope["device"], scope["host"], scope["region"], hold["person"], hold["reason"],
                 hold["placed"], status["inForce"], status["pendingHosts"], status["depotsLacking"],
-                status["rosterHasIt"], status["attempts"])
+                status["rosterHasIt"], status["attempts"], status.get("pendingHostsOmitted", 0),
+                status.get("attemptsOmitted", 0))

@@ -20,6 +20,8 @@ interface HoldStatus {
   hold: Hold;
   inForce: boolean;
   pendingHosts: string[];
+  pendingHostsOmitted: number;
+  attemptsOmitted: number;
   depotsLacking: number[];
   rosterHasIt: boolean;
   attempts: { agent: string; command: string; host: string; device: string; why: string }[];
@@ -74,10 +76,14 @@ function label({ scope: { device, host, region } }: Hold): string {
   return parts.filter(Boolean).join(" in ") || "everything";
 }
 
-function doubts({ pendingHosts, depotsLacking, rosterHasIt, attempts }: HoldStatus): HTMLElement[] {
-  const names = pendingHosts.slice(0, HOSTS_NAMED).join(", ") + (pendingHosts.length > HOSTS_NAMED ? ", …" : "");
+function doubts(status: HoldStatus): HTMLElement[] {
+  const { pendingHosts, pendingHostsOmitted, depotsLacking, rosterHasIt, attempts, attemptsOmitted } = status;
+  const pending = pendingHosts.length + pendingHostsOmitted;
+  const names = pendingHosts.slice(0, HOSTS_NAMED).join(", ") + (pending > HOSTS_NAMED ? ", …" : "");
   const lines = [
-    pendingHosts.length > 0 && `It waits for ${counted(pendingHosts.length, "host")}: ${names}.`,
+    pending > 0 && `It waits for ${counted(pending, "host")}: ${names}.`,
+    attemptsOmitted > 0 &&
+      `Not shown: ${counted(attemptsOmitted, "command")} that may still land. See: hopmail hold list`,
     depotsLacking.length > 0 && `These depots have not confirmed it yet: ${depotsLacking.join(", ")}.`,
     !rosterHasIt && "The roster has not confirmed it. It may be new, or on its way out after a release.",
   ];

@@ -48,15 +48,16 @@ public final class Gateway implements AutoCloseable {
             Network network, String address, List<String> seeds, Supplier<Watchdog.@Nullable Verdict> verdicts) {
         this.verdicts = verdicts;
         String server = network.credentials().identity().name();
-        SignOnDesk signOn = new SignOnDesk(network::policy, network.credentials());
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
+        // Refusals that wait together share one call.
+        Supplier<Optional<Policy>> confirmed = new Fresh<>(Duration.ZERO, System::nanoTime, this::rosterPolicy);
+        SignOnDesk signOn = new SignOnDesk(network::policy, confirmed, network.credentials());
         door = new CertificateDoor(
                 network::isRevoked,
                 network::disowns,
                 signOn::bearerOf,
                 network::policy,
-                // Denials that wait together share one call.
-                new Fresh<>(Duration.ZERO, System::nanoTime, this::rosterPolicy),
+                confirmed,
                 Hopmail.clients(network, seeds, CALL_TIMEOUT));
         members = new Fresh<>(
                 MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server, network.credentials()));

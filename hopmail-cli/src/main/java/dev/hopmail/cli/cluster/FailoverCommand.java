@@ -42,11 +42,6 @@ public final class FailoverCommand extends SiteCommand {
             SiteSwitch sites = switchOn(client);
             sites.failOver(site, withoutHosts, wait.toNanos());
             String other = sites.sites().otherThan(site);
-            audit(
-                    client,
-                    "fail over",
-                    site,
-                    other + " is fenced" + (withoutHosts ? ", without the hosts' pledges" : ""));
             output.print(
                     Map.of("serving", site, "fenced", other),
                     "Only " + site + " serves now, and " + other

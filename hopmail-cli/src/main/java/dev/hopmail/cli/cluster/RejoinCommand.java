@@ -20,9 +20,6 @@ public final class RejoinCommand extends SiteCommand {
             boolean wasFenced = sites.rejoin(wait.toNanos());
             List<String> names = sites.sites().names();
             String both = String.join(" and ", names);
-            if (wasFenced) {
-                audit(client, "rejoin", both, "every group has both sites");
-            }
             output.print(
                     Map.of("sites", names),
                     wasFenced

@@ -47,13 +47,4 @@ abstract class SiteCommand implements Callable<Integer> {
             }
         });
     }
-
-    /** The change has been made whether or not the roster takes this. */
-    final void audit(ClientNode client, String action, String site, String detail) {
-        try {
-            new Operator(client).note(action, site, detail);
-        } catch (HopmailException e) {
-            output.progress("The audit trail lacks this, since " + e.getMessage());
-        }
-    }
 }

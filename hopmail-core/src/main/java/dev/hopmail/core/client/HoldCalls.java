@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
@@ -106,7 +107,7 @@ final class HoldCalls {
     private HoldStatus placed() {
         // A depot may still have a hold that was released, or have forgotten its id, and is about to drop it.
         HopmailException refusal = refusals.get(ClusterMap.ROSTER);
-        if (refusal != null && refusal.problem() == Problem.CONFLICT) {
+        if (refusal != null && String.valueOf(refusal.getMessage()).endsWith(HoldBook.RELEASED)) {
             throw refusal;
         }
         return tally().statuses().stream()
@@ -235,11 +236,16 @@ final class HoldCalls {
     }
 
     private HopmailException failure(String consequence) {
-        // A halted group's refusal says nothing of what the silent ones have done.
-        return refusals.values().stream()
-                .filter(refusal -> allHeard() || refusal.problem() != Problem.HALTED)
-                .findFirst()
-                .orElseGet(() -> new HopmailException(
-                        Problem.TIMEOUT, "neither the roster nor any depot answered, so " + consequence));
+        // Each group goes by its own map and book, so a refusal says nothing of what the silent ones have done.
+        HopmailException refusal = refusals.values().stream()
+                .min(Comparator.comparing(each -> each.problem() == Problem.HALTED))
+                .orElse(null);
+        if (refusal == null || (!allHeard() && refusal.problem() == Problem.HALTED)) {
+            return new HopmailException(Problem.TIMEOUT, "neither the roster nor any depot answered, so " + consequence);
+        }
+        return allHeard() || !(request instanceof HoldRequest.Place)
+                ? refusal
+                : new HopmailException(
+                        Problem.TIMEOUT, refusal.getMessage() + ". But some groups did not answer, so " + consequence);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.failover;
 
+import dev.hopmail.core.client.EarlyAudit;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -100,13 +101,36 @@ public final class SiteSwitch {
             }
         }
         progress.accept("Failing over to " + site);
-        order(failover, sites().at(site, survey.answered()));
+        List<String> survivors = sites().at(site, survey.answered());
+        String detail = other + " is fenced" + (withoutHosts ? ", without the hosts' pledges" : "");
+        EarlyAudit audit = lodge("fail over", site, detail, failover, survivors);
+        order(failover, survivors);
         awaitGroups(
-                sites().at(site, survey.answered()),
+                survivors,
                 topology.map().usedGroups(),
                 log -> sites().at(other, log.voters()).isEmpty(),
                 "serve at " + site,
                 patienceNanos);
+        write(audit);
+    }
+
+    /** A command that is run again has the same entry. */
+    private EarlyAudit lodge(String action, String subject, String detail, Failover failover, List<String> servers) {
+        EarlyAudit audit = new EarlyAudit(
+                client, action, subject, detail, Objects.hash(failover.era(), failover.number()));
+        await(audit.lodge(servers.stream()
+                .map(server -> Objects.requireNonNull(topology.server(server)))
+                .toList()));
+        return audit;
+    }
+
+    /** The change has been made whether or not the roster takes this. */
+    private void write(EarlyAudit audit) {
+        try {
+            await(audit.write());
+        } catch (HopmailException e) {
+            progress.accept("The audit trail " + (audit.isLodged() ? "has yet to get" : "lacks") + " this, since " + e.getMessage());
+        }
     }
 
     private void winHosts(Failover failover, List<String> survivors) {
@@ -177,8 +201,9 @@ public final class SiteSwitch {
             }
         }
         progress.accept("Letting " + other + " back in");
-        order(latest.asRejoined(), survey.answered());
         List<String> answered = survey.answered();
+        EarlyAudit audit = lodge("rejoin", String.join(" and ", sites().names()), other + " is let back in", latest, answered);
+        order(latest.asRejoined(), answered);
         Map<Boolean, List<ClusterMap.Group>> complete = topology.map().usedGroups().stream()
                 .collect(Collectors.partitioningBy(group -> answered.containsAll(group.members())));
         awaitGroups(
@@ -187,6 +212,7 @@ public final class SiteSwitch {
                 log -> log.rejoined() >= latest.number() && log.voters().size() == Sites.GROUP_SIZE,
                 "have both sites",
                 patienceNanos);
+        write(audit);
         List<String> silent = complete.getOrDefault(false, List.of()).stream()
                 .flatMap(group -> group.members().stream())
                 .filter(server -> !answered.contains(server))

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * never too little.
  */
 public final class HoldBook {
+    /** How the refusal of a hold ends that no group may keep. */
+    public static final String RELEASED = " has been released";
+
     private static final int SPARE_STOPS = 100;
     private static final String ADVICE = ". Release some, or hold a whole region";
 
@@ -50,7 +53,7 @@ public final class HoldBook {
     public void admit(Hold hold, boolean byRegionsHolder, Topology topology) {
         HoldScope scope = hold.scope();
         if (wasReleased(hold.id())) {
-            throw new HopmailException(Problem.CONFLICT, "hold " + hold.id() + " has been released");
+            throw new HopmailException(Problem.CONFLICT, "hold " + hold.id() + RELEASED);
         } else if (!lacks(hold)) {
             return;
         }

@@ -149,12 +149,19 @@ public final class Decision {
     }
 
     public void audit(String action, String subject, String detail, boolean byHost) {
-        AuditEntry entry = new AuditEntry(
-                micros,
-                caller,
-                Limits.shortenDetail(action),
-                Limits.shortenDetail(subject),
-                Limits.shortenDetail(detail));
+        AuditEntry entry = entry(micros, action, subject, detail);
         records.add(byHost ? new RosterRecord.HostAudited(entry) : new RosterRecord.Audited(entry));
+    }
+
+    /** Unless the trail has those words of this caller already. */
+    void auditOnce(String action, String subject, String detail) {
+        if (state.audit.entries().stream().noneMatch(old -> old.equals(entry(old.micros(), action, subject, detail)))) {
+            audit(action, subject, detail);
+        }
+    }
+
+    private AuditEntry entry(long at, String action, String subject, String detail) {
+        return new AuditEntry(
+                at, caller, Limits.shortenDetail(action), Limits.shortenDetail(subject), Limits.shortenDetail(detail));
     }
 }

@@ -383,6 +383,7 @@ public final class Roster implements Service<RosterRecord> {
     private Supplier<Answer> decide(Decision decision, Request request, DepotPoll poll) {
         switch (request) {
             case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry(), poll);
+            case SupervisorRequest.Audit entry -> decision.auditOnce(entry.action(), entry.subject(), entry.detail());
             case BackupRequest.NoteCut cut ->
                 Optional.ofNullable(NewestBackup.note(state, cut, context.env().micros()))
                         .ifPresent(decision.records::add);

@@ -58,6 +58,7 @@ public final class ServerSupervisor implements Node {
     private final Settling settling;
     private final FormedGroups formed;
     private final Relays relays;
+    private final OwedAudits audits;
     private final Renewals renewals;
     private final LineMonitor lines;
     private final Staging staging;
@@ -96,6 +97,7 @@ public final class ServerSupervisor implements Node {
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
+        audits = new OwedAudits(relays);
         renewals = new Renewals(env, relays, this::topology);
         lines = new LineMonitor(env, server, members, roster::send);
         promises = new Promises(env, server, area);
@@ -182,6 +184,7 @@ public final class ServerSupervisor implements Node {
         roster.beat(topology, settling.poll(topology), formed.poll(running));
         tidied &= left().isEmpty();
         relays.expire();
+        audits.beat();
         env.levels().saveIfOwed();
         promises.beat();
         env.levels().takeRefused().forEach((who, release) -> roster.send(new RosterFrame.TooOld(who, release)));
@@ -380,6 +383,7 @@ public final class ServerSupervisor implements Node {
             case StagingRequest step
             when link.peer().role() == Identity.Role.ADMIN -> staging.call(step, topology.map(), reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
+            case SupervisorRequest.Audit entry when caller.isClient() -> reply.accept(audits.take(caller, entry));
             case SupervisorRequest.Restart asked when caller.isClient() -> reply.accept(restart(asked));
             case ServerRequest.TrustDisk word
             when link.peer().role() == Identity.Role.ADMIN -> reply.accept(found(word));

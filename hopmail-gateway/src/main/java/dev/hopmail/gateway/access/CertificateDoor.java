@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.access;
 
+import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Policy;
@@ -63,7 +64,10 @@ public final class CertificateDoor implements Door, AutoCloseable {
                 instanceof X509Certificate[] chain)) {
             return identifyBearer(context);
         } else if (disowned.test(List.of(chain))) {
-            throw unauthenticated(Delegation.ENDED);
+            SignOn settings = policy().signOn();
+            throw Delegation.restsOn(chain[0], settings)
+                    ? unauthenticated(Delegation.ENDED)
+                    : SignOnCheck.confirm(unauthenticated(Delegation.ENDED), settings, confirmed.get());
         }
         Identity caller = Credentials.identityOf(chain[0]);
         // Checked on each request, because a connection or a resumed session outlives its handshake.

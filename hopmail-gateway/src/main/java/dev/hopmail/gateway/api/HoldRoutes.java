@@ -24,7 +24,7 @@ final class HoldRoutes {
     private HoldRoutes() {}
 
     private static void list(Call call) {
-        call.answer(call.await(call.client().knownHolds()));
+        call.answer(HoldViews.of(call.await(call.client().knownHolds())));
     }
 
     private static void place(Call call) {
@@ -43,7 +43,7 @@ final class HoldRoutes {
                         body.text("reason"),
                         WAIT)
                 .join();
-        call.answer(status.inForce() ? 200 : 202, status);
+        call.answer(status.inForce() ? 200 : 202, HoldViews.whole(status));
     }
 
     private static void release(Call call) {

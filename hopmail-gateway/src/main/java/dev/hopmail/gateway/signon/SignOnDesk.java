@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.signon;
 
+import java.util.Optional;
+import dev.hopmail.gateway.access.SignOnCheck;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.SignOn;
@@ -41,6 +43,7 @@ public final class SignOnDesk {
     private record Failure(SignOn settings, String why, long nanos) {}
 
     private final Supplier<Policy> policy;
+    private final Supplier<Optional<Policy>> confirmed;
     private final Credentials credentials;
     /** Anyone may bring a code, and each costs a call to the provider. */
     private final Semaphore exchanges = new Semaphore(16);
@@ -48,7 +51,9 @@ public final class SignOnDesk {
     private @Nullable Contact contact;
     private @Nullable Failure failure;
 
-    public SignOnDesk(Supplier<Policy> policy, Credentials credentials) {
+    /** {@code confirmed} asks the roster for the policy. */
+    public SignOnDesk(Supplier<Policy> policy, Supplier<Optional<Policy>> confirmed, Credentials credentials) {
+        this.confirmed = confirmed;
         this.policy = policy;
         this.credentials = credentials;
     }
@@ -62,7 +67,7 @@ public final class SignOnDesk {
     /** The person whose token a request bears, or null if it bears none. Throws an {@link HttpProblem} for a bad one. */
     public @Nullable Identity bearerOf(Context context) {
         String token = tokenOf(context);
-        return token == null ? null : read(context, contact(), token).person();
+        return token == null ? null : read(context, contactFor(token), token).person();
     }
 
     private static @Nullable String tokenOf(Context context) {
@@ -79,19 +84,31 @@ public final class SignOnDesk {
             throw unreachable(String.valueOf(e.getMessage()));
         } catch (IllegalArgumentException e) {
             context.header(Header.WWW_AUTHENTICATE, "Bearer error=\"invalid_token\"");
-            throw new HttpProblem(401, "unauthenticated", "Your token is refused: " + e.getMessage() + ".");
+            throw refusal("Your token is refused: " + e.getMessage() + ".", token, reached.settings());
         }
     }
 
-    /** Only callers with no certificate come here, so a silent provider holds up no other. */
-    private synchronized Contact contact() {
+    private HttpProblem refusal(String why, @Nullable String token, @Nullable SignOn used) {
+        HttpProblem refusal = new HttpProblem(401, "unauthenticated", why);
+        return token != null && TokenReader.isBadAnywhere(token)
+                ? refusal
+                : SignOnCheck.confirm(refusal, used, confirmed.get());
+    }
+
+    private Contact contactFor(@Nullable String token) {
         SignOn settings = policy.get().signOn();
         if (settings == null) {
-            throw new HttpProblem(
-                    401,
-                    "unauthenticated",
-                    "This cluster has no sign-on, so use a client certificate. An admin can add it with: hopmail auth oidc");
-        } else if (contact != null && contact.settings().equals(settings)) {
+            throw refusal(
+                    "This cluster has no sign-on, so use a client certificate. An admin can add it with: hopmail auth oidc",
+                    token,
+                    null);
+        }
+        return contact(settings);
+    }
+
+    /** Only callers with no certificate come here, so a silent provider holds up no other. */
+    private synchronized Contact contact(SignOn settings) {
+        if (contact != null && contact.settings().equals(settings)) {
             return contact;
         } else if (failure != null
                 && failure.settings().equals(settings)
@@ -113,7 +130,7 @@ public final class SignOnDesk {
     }
 
     private void offer(Context context) {
-        Contact reached = contact();
+        Contact reached = contactFor(null);
         Json.respond(
                 context,
                 200,
@@ -128,7 +145,7 @@ public final class SignOnDesk {
 
     private void redeem(Context context) throws IOException {
         Fields body = body(context, "code", "verifier", "nonce");
-        Contact reached = contact();
+        Contact reached = contactFor(null);
         URI page = URI.create("https://" + context.header(Header.HOST) + "/");
         if (!exchanges.tryAcquire()) {
             throw HttpProblem.of(Problem.OVERLOADED, "many people are signing on just now; try again");
@@ -153,7 +170,7 @@ public final class SignOnDesk {
         if (token == null) {
             throw new HttpProblem(401, "unauthenticated", "This needs the header: Authorization: Bearer TOKEN");
         }
-        Contact reached = contact();
+        Contact reached = contactFor(token);
         TokenReader.Bearer bearer = read(context, reached, token);
         PublicKey key = publicKey(body(context, "publicKey").text("publicKey"));
         List<String> chain = Delegation.issue(credentials, bearer.person(), reached.settings(), key, bearer.until());

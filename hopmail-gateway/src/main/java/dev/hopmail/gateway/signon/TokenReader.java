@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.signon;
 
+import java.util.Date;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -77,6 +78,16 @@ final class TokenReader {
         }
         Identity person = new Identity(Identity.Role.GRANTED, nameIn(claims), groupsIn(claims), settings.fingerprint());
         return new Bearer(fitted(person, policy), claims.getExpirationTime().toInstant(), claims.getClaim("nonce"));
+    }
+
+    /** Whether no settings would take it. Its bearer must then sign on again, even while the roster is stalled. */
+    static boolean isBadAnywhere(String token) {
+        try {
+            Date end = SignedJWT.parse(token).getJWTClaimsSet().getExpirationTime();
+            return end == null || end.toInstant().isBefore(Instant.now());
+        } catch (ParseException | RuntimeException _) {
+            return true;
+        }
     }
 
     private JWTClaimsSet verified(String token) throws IOException {

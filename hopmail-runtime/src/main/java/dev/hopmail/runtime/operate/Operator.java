@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.operate;
 
+import java.util.Objects;
+import dev.hopmail.core.client.EarlyAudit;
 import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
@@ -475,22 +477,32 @@ public final class Operator {
         boolean acceptLoss = word == DiskTrust.DESPITE_LOSS;
         Map<Integer, String> names =
                 status.groups().stream().collect(Collectors.toMap(ClusterStatus.Group::id, ClusterStatus.Group::name));
-        Map<String, List<String>> trusted = new TreeMap<>();
+        Map<String, List<String>> trusted = unverified.stream()
+                .collect(Collectors.groupingBy(
+                        ServerAnswer.MemberStatus::server,
+                        TreeMap::new,
+                        Collectors.mapping(member -> names.get(member.group()), Collectors.toList())));
+        Map<String, EarlyAudit> audits = new TreeMap<>();
         for (ServerAnswer.MemberStatus member : unverified) {
+            String server = member.server();
+            if (!audits.containsKey(server) && (acceptLoss || member.log().knownLoss().isEmpty())) {
+                String detail = String.join(", ", trusted.get(server)) + (acceptLoss ? ", accepting loss" : "");
+                EarlyAudit audit = new EarlyAudit(client, "trust disk", server, detail, member.log().boot());
+                await(audit.lodge(List.of(Objects.requireNonNull(await(client.topology()).server(server)))));
+                audits.put(server, audit);
+            }
             await(client.callMember(
-                    member.server(),
-                    member.group(),
-                    new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
-            trusted.computeIfAbsent(member.server(), _ -> new ArrayList<>()).add(names.get(member.group()));
+                    server, member.group(), new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
         }
-        try {
-            trusted.forEach((server, groups) -> ask(new RosterRequest.Note(
-                    "trust disk", server, String.join(", ", groups) + (acceptLoss ? ", accepting loss" : ""))));
-        } catch (HopmailException e) {
-            throw new HopmailException(
-                    e.problem(),
-                    "the disk of " + String.join(", ", trusted.keySet())
-                            + " is now trusted, but the audit trail lacks it: " + e.getMessage());
+        for (EarlyAudit audit : audits.values()) {
+            try {
+                await(audit.write());
+            } catch (HopmailException e) {
+                throw new HopmailException(
+                        e.problem(),
+                        "the disk of " + String.join(", ", trusted.keySet()) + " is now trusted, but the audit trail "
+                                + (audit.isLodged() ? "has yet to get" : "lacks") + " it: " + e.getMessage());
+            }
         }
         return trusted;
     }

@@ -1,5 +1,12 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.client.Hold;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldFrame;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.hopmail.core.group.GroupFrame;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,5 +134,29 @@ class TrueRefusalsTest extends GrantedGrid {
         grid.runSeconds(3);
 
         assertThat(grid.await(grid.client.lanes(CREW))).noneMatch(lane -> lane.sender().equals("user:ana"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldThatADepotHasTakenIsNotCalledRefused(boolean unheard) {
+        Runnable tell = drop(frame -> frame instanceof HoldFrame);
+        for (int fuse = 0; fuse < Hold.MOST; fuse++) {
+            grid.await(grid.client.call(
+                    ClusterMap.ROSTER, new HoldRequest.Place("", HoldScope.ofDevice("fuse-" + fuse), "Ana", "work")));
+        }
+        Runnable answer = drop(frame -> unheard
+                && frame instanceof CallFrame.Return back
+                && back.answer() instanceof HoldAnswer.Standing);
+
+        if (unheard) {
+            assertThatThrownBy(() -> hold(TIE)).hasMessageContaining("may or may not be placed");
+        } else {
+            assertThat(hold(TIE).inForce()).isTrue();
+        }
+
+        answer.run();
+        tell.run();
+        grid.runSeconds(3);
+        assertThat(holds().stream().filter(status -> status.hold().scope().equals(TIE))).hasSize(1);
     }
 }

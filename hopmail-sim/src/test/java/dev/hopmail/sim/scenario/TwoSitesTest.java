@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.sim.cluster.SimSites;
 import static dev.hopmail.sim.scenario.SiteRig.EAST;
 import static dev.hopmail.sim.scenario.SiteRig.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -288,5 +291,23 @@ class TwoSitesTest {
         rig.send("a", "after");
 
         assertThat(rig.awaitDiary("a", 1)).containsExactly("after");
+    }
+
+    @Test
+    void aFailoverWhoseCommandIsKilledIsInTheAuditTrailOnce() {
+        sites.lose(WEST, Kind.POWER_CUT);
+        SimSites operator = new SimSites(rig.cluster, EAST);
+        rig.cluster.network().onHandled((_, _, frame) -> {
+            if (frame instanceof CallFrame.Call call && call.request() instanceof SiteRequest.Order) {
+                operator.machine().kill();
+            }
+        });
+        assertThatThrownBy(() -> operator.failOver(EAST, false, 30 * World.SECOND)).hasMessageContaining("killed");
+        rig.runSeconds(15);
+        assertThat(rig.await(rig.client.audit())).map(AuditEntry::action).containsOnlyOnce("fail over");
+
+        sites.failOverTo(EAST);
+
+        assertThat(rig.await(rig.client.audit())).map(AuditEntry::action).containsOnlyOnce("fail over");
     }
 }

@@ -21,7 +21,7 @@ public sealed interface SupervisorRequest extends Request {
         return switch (this) {
             case GetBoot _, ReadVersion _ -> Right.STATUS;
             case FetchPiece _ -> Right.DEPLOY;
-            case Restart _ -> Right.ADMINISTER;
+            case Restart _, Audit _ -> Right.ADMINISTER;
             case FetchSlice _, Renew _, Stopping _, Redeem _, Describe _, FindHosts _, CheckLocks _ -> Right.SERVE;
         };
     }
@@ -83,6 +83,14 @@ public sealed interface SupervisorRequest extends Request {
     /** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
     @Tag(74)
     record Restart(long boot) implements SupervisorRequest {}
+
+    /**
+     * For the audit trail, of something that its caller is about to do without the roster. A supervisor answers at once, and
+     * keeps it until the roster has it. The roster takes no second entry with the same words.
+     */
+    @Tag(78)
+    @Since(9)
+    record Audit(String action, String subject, String detail) implements SupervisorRequest {}
 
     /** The calling host's labels, devices and release, which replace those that it had, and its {@link SpoolLife}. */
     @Tag(75)
