@@ -2,11 +2,9 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Connection;
 import dev.hopmail.cli.Output;
-import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.failover.SiteSwitch;
 import dev.hopmail.core.failover.Waiter;
-import dev.hopmail.runtime.operate.Operator;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

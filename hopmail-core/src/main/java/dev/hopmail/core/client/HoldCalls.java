@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
@@ -10,6 +9,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.node.Env;
 import java.time.Duration;
@@ -241,7 +241,8 @@ final class HoldCalls {
                 .min(Comparator.comparing(each -> each.problem() == Problem.HALTED))
                 .orElse(null);
         if (refusal == null || (!allHeard() && refusal.problem() == Problem.HALTED)) {
-            return new HopmailException(Problem.TIMEOUT, "neither the roster nor any depot answered, so " + consequence);
+            return new HopmailException(
+                    Problem.TIMEOUT, "neither the roster nor any depot answered, so " + consequence);
         }
         return allHeard() || !(request instanceof HoldRequest.Place)
                 ? refusal

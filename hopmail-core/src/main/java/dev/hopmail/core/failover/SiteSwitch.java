@@ -1,6 +1,5 @@
 package dev.hopmail.core.failover;
 
-import dev.hopmail.core.client.EarlyAudit;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -10,6 +9,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.call.SiteAnswer;
 import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.EarlyAudit;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Sites;
@@ -116,8 +116,8 @@ public final class SiteSwitch {
 
     /** A command that is run again has the same entry. */
     private EarlyAudit lodge(String action, String subject, String detail, Failover failover, List<String> servers) {
-        EarlyAudit audit = new EarlyAudit(
-                client, action, subject, detail, Objects.hash(failover.era(), failover.number()));
+        EarlyAudit audit =
+                new EarlyAudit(client, action, subject, detail, Objects.hash(failover.era(), failover.number()));
         await(audit.lodge(servers.stream()
                 .map(server -> Objects.requireNonNull(topology.server(server)))
                 .toList()));
@@ -129,7 +129,8 @@ public final class SiteSwitch {
         try {
             await(audit.write());
         } catch (HopmailException e) {
-            progress.accept("The audit trail " + (audit.isLodged() ? "has yet to get" : "lacks") + " this, since " + e.getMessage());
+            progress.accept("The audit trail " + (audit.isLodged() ? "has yet to get" : "lacks") + " this, since "
+                    + e.getMessage());
         }
     }
 
@@ -202,7 +203,8 @@ public final class SiteSwitch {
         }
         progress.accept("Letting " + other + " back in");
         List<String> answered = survey.answered();
-        EarlyAudit audit = lodge("rejoin", String.join(" and ", sites().names()), other + " is let back in", latest, answered);
+        EarlyAudit audit =
+                lodge("rejoin", String.join(" and ", sites().names()), other + " is let back in", latest, answered);
         order(latest.asRejoined(), answered);
         Map<Boolean, List<ClusterMap.Group>> complete = topology.map().usedGroups().stream()
                 .collect(Collectors.partitioningBy(group -> answered.containsAll(group.members())));

@@ -1,10 +1,10 @@
 package dev.hopmail.core.hold;
 
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.store.Footprint;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -177,7 +177,7 @@ final class Births {
                     context.env().micros(),
                     wish.records(),
                     wish.awaitedSeq(),
- wish.granted());
+                    wish.granted());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, permit, created, refused));

@@ -1,7 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.node.Right;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Access;
@@ -19,10 +17,12 @@ import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -108,7 +108,8 @@ final class HomeLeader {
                         && !caller.has(Right.SEND)
                         && context.env().levels().has(Feature.ONE_VERDICT);
                 births.create(
-                        wish.sentBy(sendsByGrant ? context.topology().map().rules().essence(caller) : null),
+                        wish.sentBy(
+                                sendsByGrant ? context.topology().map().rules().essence(caller) : null),
                         create.token(),
                         () -> context.topology().revokes(caller)
                                 ? ServerAnswer.Refused.revoked(caller)

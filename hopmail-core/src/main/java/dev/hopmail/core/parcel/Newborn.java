@@ -1,11 +1,11 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Body;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,8 @@ public record Newborn(
     }
 
     public Newborn sentBy(@Nullable Identity client) {
-        return new Newborn(name, type, host, creator, first, letters, floor, createdMicros, records, awaitedSeq, client);
+        return new Newborn(
+                name, type, host, creator, first, letters, floor, createdMicros, records, awaitedSeq, client);
     }
 
     public Newborn awaiting(long seq) {
@@ -59,7 +60,8 @@ public record Newborn(
 
     /** Its lanes start with that floor, so that mail recalled before it existed can never be saved. */
     public Newborn withFloor(long raised) {
-        return new Newborn(name, type, host, creator, first, letters, raised, createdMicros, records, awaitedSeq, granted);
+        return new Newborn(
+                name, type, host, creator, first, letters, raised, createdMicros, records, awaitedSeq, granted);
     }
 
     @Override

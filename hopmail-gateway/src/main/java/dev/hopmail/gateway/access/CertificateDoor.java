@@ -1,9 +1,9 @@
 package dev.hopmail.gateway.access;
 
-import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Policy;
+import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Right;
 import dev.hopmail.gateway.http.HttpProblem;

@@ -34,12 +34,14 @@ final class HoldViews {
     static Listing of(HoldList list) {
         int hosts = share(list, HoldStatus::pendingHosts, HOSTS);
         int attempts = share(list, HoldStatus::attempts, ATTEMPTS);
-        return new Listing(list.holds().stream().map(status -> of(status, hosts, attempts)).toList(), list.complete());
+        return new Listing(
+                list.holds().stream().map(status -> of(status, hosts, attempts)).toList(), list.complete());
     }
 
     /** The most that each may have. What the short lists leave goes to the long ones, and none that has any shows none. */
     private static int share(HoldList list, Function<HoldStatus, List<?>> part, int room) {
-        int[] sizes = list.holds().stream().map(part).mapToInt(List::size).sorted().toArray();
+        int[] sizes =
+                list.holds().stream().map(part).mapToInt(List::size).sorted().toArray();
         int left = room;
         for (int i = 0; i < sizes.length; i++) {
             int even = left / (sizes.length - i);

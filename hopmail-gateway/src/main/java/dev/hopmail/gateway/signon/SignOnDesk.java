@@ -1,11 +1,10 @@
 package dev.hopmail.gateway.signon;
 
-import java.util.Optional;
-import dev.hopmail.gateway.access.SignOnCheck;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.access.SignOnCheck;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.Handlers;
 import dev.hopmail.gateway.http.HttpProblem;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -22,7 +22,8 @@ class HoldViewsTest {
                 IntStream.range(0, hosts).mapToObj(host -> "substation-" + host).toList(),
                 List.of(2),
                 true,
-                Collections.nCopies(attempts, new HoldStatus.OpenAttempt("a", "a#1", "sub-1", "gear", "tie", "under way")));
+                Collections.nCopies(
+                        attempts, new HoldStatus.OpenAttempt("a", "a#1", "sub-1", "gear", "tie", "under way")));
     }
 
     @Test

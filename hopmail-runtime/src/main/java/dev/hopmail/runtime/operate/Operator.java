@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import java.util.Objects;
-import dev.hopmail.core.client.EarlyAudit;
 import dev.hopmail.client.HoldList;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
@@ -13,6 +11,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.EarlyAudit;
 import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -29,12 +28,12 @@ import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -485,14 +484,19 @@ public final class Operator {
         Map<String, EarlyAudit> audits = new TreeMap<>();
         for (ServerAnswer.MemberStatus member : unverified) {
             String server = member.server();
-            if (!audits.containsKey(server) && (acceptLoss || member.log().knownLoss().isEmpty())) {
+            if (!audits.containsKey(server)
+                    && (acceptLoss || member.log().knownLoss().isEmpty())) {
                 String detail = String.join(", ", trusted.get(server)) + (acceptLoss ? ", accepting loss" : "");
-                EarlyAudit audit = new EarlyAudit(client, "trust disk", server, detail, member.log().boot());
-                await(audit.lodge(List.of(Objects.requireNonNull(await(client.topology()).server(server)))));
+                EarlyAudit audit = new EarlyAudit(
+                        client, "trust disk", server, detail, member.log().boot());
+                await(audit.lodge(
+                        List.of(Objects.requireNonNull(await(client.topology()).server(server)))));
                 audits.put(server, audit);
             }
             await(client.callMember(
-                    server, member.group(), new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
+                    server,
+                    member.group(),
+                    new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
         }
         for (EarlyAudit audit : audits.values()) {
             try {

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that requires approval acts only on a command that two people stand behind. */
 class ApprovalsTest extends GrantedGrid {

@@ -1,21 +1,21 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.client.Revocation;
-import dev.hopmail.core.cluster.RightGrant;
-import dev.hopmail.core.node.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.Sender;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Revocation;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.RightGrant;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImage;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;

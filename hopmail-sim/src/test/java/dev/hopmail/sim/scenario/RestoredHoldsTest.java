@@ -1,8 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Instant;
-import dev.hopmail.sim.cluster.SimServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +16,10 @@ import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.SimServer;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

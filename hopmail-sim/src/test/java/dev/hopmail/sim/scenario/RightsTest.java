@@ -1,9 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.client.Hold;
-import dev.hopmail.core.call.ServerAnswer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +10,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.Receipt;
@@ -23,6 +20,7 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.AuditPage;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.RightGrant;
@@ -44,6 +42,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What grants allow, and where they stop. */
 class RightsTest extends GrantedGrid {

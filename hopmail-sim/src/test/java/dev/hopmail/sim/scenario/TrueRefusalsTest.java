@@ -1,32 +1,32 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.client.Hold;
-import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.core.hold.HoldRequest;
-import dev.hopmail.core.hold.HoldAnswer;
-import dev.hopmail.core.hold.HoldFrame;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.hopmail.core.group.GroupFrame;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Outcome;
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal means that nothing happened, and an answer shows only what its caller may see. */
 class TrueRefusalsTest extends GrantedGrid {
@@ -133,7 +133,8 @@ class TrueRefusalsTest extends GrantedGrid {
         announce.run();
         grid.runSeconds(3);
 
-        assertThat(grid.await(grid.client.lanes(CREW))).noneMatch(lane -> lane.sender().equals("user:ana"));
+        assertThat(grid.await(grid.client.lanes(CREW)))
+                .noneMatch(lane -> lane.sender().equals("user:ana"));
     }
 
     @ParameterizedTest
@@ -144,9 +145,8 @@ class TrueRefusalsTest extends GrantedGrid {
             grid.await(grid.client.call(
                     ClusterMap.ROSTER, new HoldRequest.Place("", HoldScope.ofDevice("fuse-" + fuse), "Ana", "work")));
         }
-        Runnable answer = drop(frame -> unheard
-                && frame instanceof CallFrame.Return back
-                && back.answer() instanceof HoldAnswer.Standing);
+        Runnable answer = drop(frame ->
+                unheard && frame instanceof CallFrame.Return back && back.answer() instanceof HoldAnswer.Standing);
 
         if (unheard) {
             assertThatThrownBy(() -> hold(TIE)).hasMessageContaining("may or may not be placed");
@@ -157,6 +157,7 @@ class TrueRefusalsTest extends GrantedGrid {
         answer.run();
         tell.run();
         grid.runSeconds(3);
-        assertThat(holds().stream().filter(status -> status.hold().scope().equals(TIE))).hasSize(1);
+        assertThat(holds().stream().filter(status -> status.hold().scope().equals(TIE)))
+                .hasSize(1);
     }
 }

@@ -1,14 +1,13 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.call.AuditEntry;
-import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.sim.cluster.SimSites;
 import static dev.hopmail.sim.scenario.SiteRig.EAST;
 import static dev.hopmail.sim.scenario.SiteRig.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -17,6 +16,7 @@ import dev.hopmail.core.node.Failover;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.SimSites;
 import dev.hopmail.sim.fault.SiteLoss;
 import dev.hopmail.sim.fault.SiteLoss.Kind;
 import dev.hopmail.sim.world.World;
@@ -302,7 +302,8 @@ class TwoSitesTest {
                 operator.machine().kill();
             }
         });
-        assertThatThrownBy(() -> operator.failOver(EAST, false, 30 * World.SECOND)).hasMessageContaining("killed");
+        assertThatThrownBy(() -> operator.failOver(EAST, false, 30 * World.SECOND))
+                .hasMessageContaining("killed");
         rig.runSeconds(15);
         assertThat(rig.await(rig.client.audit())).map(AuditEntry::action).containsOnlyOnce("fail over");
 

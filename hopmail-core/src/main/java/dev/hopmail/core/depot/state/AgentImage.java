@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -13,6 +12,7 @@ import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.PackedLanes;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.source.SourceMark;

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param sender the requester, if it relied on one
  */
 public record Backers(
-        String requester, List<String> approvers, @Since(9) List<Identity> granted, @Since(9) @Nullable GrantedSender sender) {
+        String requester,
+        List<String> approvers,
+        @Since(9) List<Identity> granted,
+        @Since(9) @Nullable GrantedSender sender) {
     static final Backers NONE = new Backers("", List.of(), List.of(), null);
     private static final int NEEDED = 2;
 
@@ -62,6 +65,6 @@ public record Backers(
                 requester,
                 Stream.concat(approvers.stream(), Stream.of(approver)).toList(),
                 Stream.concat(granted.stream(), Stream.ofNullable(byGrant)).toList(),
-sender);
+                sender);
     }
 }

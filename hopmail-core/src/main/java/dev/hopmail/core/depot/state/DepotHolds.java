@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.store.Footprint;
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldSet;
 import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,7 +105,12 @@ public final class DepotHolds {
         return version == 0 && book.active().isEmpty() && released.isEmpty() && handedIn.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new DepotItem.Holds(
-                        version, book.active().all(), List.copyOf(unlisted), released, past.imageAfter(0), List.copyOf(handedIn)));
+                        version,
+                        book.active().all(),
+                        List.copyOf(unlisted),
+                        released,
+                        past.imageAfter(0),
+                        List.copyOf(handedIn)));
     }
 
     void restore(DepotItem.Holds item) {

@@ -123,7 +123,13 @@ public sealed interface DepotItem {
 
     @Tag(120)
     @Since(8)
-    record Holds(long version, List<Hold> holds, List<String> unlisted, List<String> released, PastHolds.Image past, @Since(9) List<String> handedIn)
+    record Holds(
+            long version,
+            List<Hold> holds,
+            List<String> unlisted,
+            List<String> released,
+            PastHolds.Image past,
+            @Since(9) List<String> handedIn)
             implements DepotItem {}
 
     @Tag(121)

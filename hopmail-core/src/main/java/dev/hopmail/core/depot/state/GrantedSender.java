@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.store.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose mail was saved under a grant, while its agent was on that host. The grant may be taken back. */

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.depot.state.compat.QueueCaps;
@@ -9,6 +8,7 @@ import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.store.Name;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.effect;
 
-import dev.hopmail.core.depot.state.GrantedSender;
 import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.ServerAnswer;
@@ -8,6 +7,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.state.Backers;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.GrantedSender;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Right;

@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader.hold;
 
-import java.util.HashSet;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -15,9 +13,11 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.uplink.HostFrame;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -98,7 +98,10 @@ public final class HoldKeeper {
                 offer.earlierHolds().stream().filter(holds.book::lacks).toList();
         ClusterMap.Host listed = context.topology().host(host);
         boolean reviewed = holds.version() > 0 && holds.book.active().get(Hold.RESTORE) == null;
-        List<Hold> taken = reviewed ? LateHolds.confined(news, listed == null ? "" : listed.region(), host) : news;
+        adopt(reviewed ? LateHolds.confined(news, listed == null ? "" : listed.region(), host) : news, host);
+    }
+
+    private void adopt(List<Hold> taken, String host) {
         if (!context.env().levels().has(Feature.CONFINED_HOLDS)) {
             adopt(taken);
         } else if (!holds.hasHandedIn(host)) {

@@ -1,11 +1,11 @@
 package dev.hopmail.core.depot.leader.hold;
 
-import java.util.Optional;
-import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.hold.HoldBook;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -44,7 +44,8 @@ final class LateHolds {
                 .filter(book::lacks)
                 .filter(_ -> book.active()
                         .on("")
-                        .noneMatch(other -> other.scope().equals(itself) && other.caller().equals(host)));
+                        .noneMatch(other ->
+                                other.scope().equals(itself) && other.caller().equals(host)));
     }
 
     private static boolean isLocal(HoldScope scope, String region) {
@@ -54,13 +55,7 @@ final class LateHolds {
     private static Hold narrowed(Hold hold, String region, String host) {
         HoldScope scope =
                 new HoldScope(region, region.isEmpty() ? host : "", hold.scope().device());
-        return new Hold(
-                idOf(hold, scope),
-                scope,
-                hold.person(),
-                hold.reason(),
-                hold.caller(),
-                hold.placed());
+        return new Hold(idOf(hold, scope), scope, hold.person(), hold.reason(), hold.caller(), hold.placed());
     }
 
     private static String idOf(Hold hold, HoldScope narrowed) {
