@@ -2,6 +2,7 @@
 
 Backups, restores and rollbacks. [The index](../README.md) lists the other folders.
 
+- [A backup from before finalising ended the servers](old-backup-meets-newer-rights.md)
 - [A backup into another folder let a cluster that had gone back prune the good cut](backup-elsewhere-lets-gone-back-cluster-prune.md)
 - [A backup never finished under overload](fast-log-outruns-backup.md)
 - [A backup of an emptied cluster destroyed the good ones](backup-of-an-emptied-cluster.md)

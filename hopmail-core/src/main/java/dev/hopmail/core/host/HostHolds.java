@@ -23,7 +23,7 @@ final class HostHolds {
         this.log = log;
         if (kept != null) {
             era = kept.era();
-            kept.holds().forEach(present::add);
+            kept.holds().forEach(this::add);
         }
     }
 
@@ -56,13 +56,18 @@ final class HostHolds {
         earlier.clear();
         if (holds != null) {
             present.clear();
-            holds.forEach(present::add);
+            holds.forEach(this::add);
         }
     }
 
     void change(DepotFrame.HoldsChanged change) {
         change.released().forEach(present::remove);
-        change.placed().forEach(present::add);
+        change.placed().forEach(this::add);
+    }
+
+    /** A restore may go back a level, and must still be able to take it. Only depots go by what that leaves out. */
+    private void add(Hold hold) {
+        present.add(HoldSet.unconfined(hold));
     }
 
     /** Runs that, with their digest, once the disk has the present holds or has failed. */

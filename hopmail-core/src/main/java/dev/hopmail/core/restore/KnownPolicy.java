@@ -2,6 +2,8 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
+import dev.hopmail.core.cluster.SignOn;
+import dev.hopmail.core.node.Feature;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,7 +25,10 @@ final class KnownPolicy {
         for (Policy rival : site.rivalPolicies()) {
             policy = rival.limitsCommands() ? withLimitsOf(policy, rival, mapVersion) : policy;
         }
-        return policy;
+        SignOn provider = policy.signOn();
+        return provider == null || site.eraWillHave(Feature.DATED_SIGN_ON)
+                ? policy
+                : policy.withSignOn(provider.since(0));
     }
 
     private Policy ofKeptSide(long mapVersion) {

@@ -9,8 +9,11 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldSet;
 import dev.hopmail.core.log.Pedigree;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import java.util.Collections;
@@ -51,6 +54,8 @@ public final class Site {
     private ClusterMap map;
     private Set<String> otherSide = Set.of();
     private boolean forked;
+    /** That of the new era, which can hold nothing newer. */
+    private int level = Release.CURRENT.newest();
 
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
@@ -139,7 +144,15 @@ public final class Site {
 
     /** As the running servers have them now. */
     HoldAnswer.Known holds() {
-        return KnownHolds.recall(connection, this, otherSide);
+        HoldAnswer.Known known = KnownHolds.recall(connection, this, otherSide);
+        return eraWillHave(Feature.CONFINED_HOLDS)
+                ? known
+                : new HoldAnswer.Known(
+                        known.holds().stream().map(HoldSet::unconfined).toList(), known.released());
+    }
+
+    boolean eraWillHave(Feature feature) {
+        return feature.existsAt(level);
     }
 
     List<String> shunned() {
@@ -178,6 +191,7 @@ public final class Site {
 
     /** Servers that have lost their disks know only their cluster files. If they are that map's, it says who else is. */
     void learnFrom(ClusterMap restored, Remains remains) {
+        level = remains.level();
         otherSide = remains.otherSide();
         forked = remains.rosterForked();
         if (forked && restored.era() == map.era() && !Collections.disjoint(restored.servers(), map.servers())) {

@@ -10,9 +10,11 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.RightGrant;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The steps of tests that grant rights over {@link Substations}. Its agent begins in the region {@link #near}. */
 abstract class GrantedGrid extends HeldGrid {
@@ -21,6 +23,12 @@ abstract class GrantedGrid extends HeldGrid {
             .filter(host -> !grid.cluster.topology().regionOfHost(host).equals(near))
             .findFirst()
             .orElseThrow();
+
+    GrantedGrid() {}
+
+    GrantedGrid(Consumer<SimCluster> beforeStart) {
+        super(beforeStart);
+    }
 
     ClientNode person(String name, String... groups) {
         return grid.cluster.connect(

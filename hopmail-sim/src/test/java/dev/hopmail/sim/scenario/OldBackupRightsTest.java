@@ -1,0 +1,82 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.SignOn;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.fault.RollingUpgrade;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup from before finalising is restored, and what the cluster has kept since must fit that backup's level. */
+class OldBackupRightsTest extends GrantedGrid {
+    private final Backup backup = new Backup(grid.cluster);
+
+    OldBackupRightsTest() {
+        super(cluster -> {
+            cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS));
+            cluster.hosts().forEach(SimHost::reportRelease);
+        });
+    }
+
+    @BeforeEach
+    void finalise() {
+        install(Release.CURRENT);
+        change(new RosterRequest.Finalize(Release.CURRENT.newest(), List.of()));
+        grid.runSeconds(5);
+    }
+
+    private void install(Release release) {
+        grid.cluster.machines().stream()
+                .filter(machine -> !grid.cluster.clientMachines().contains(machine))
+                .forEach(machine -> {
+                    machine.kill();
+                    machine.install(release);
+                    grid.cluster.restart(machine);
+                    grid.runSeconds(4);
+                });
+    }
+
+    private ClusterMap map() {
+        return grid.await(grid.client.confirmedTopology()).map();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegionsHoldIsKept(boolean onlyByHosts) {
+        grant("user:ana", "hold", near, "");
+        HoldStatus held = grid.await(person("ana").hold(new HoldScope(near, "", "tie"), "", "work"));
+        assertThat(held.hold().confined()).isTrue();
+        if (onlyByHosts) {
+            emptyServers();
+        }
+
+        restore(backup);
+        install(RollingUpgrade.PREVIOUS);
+
+        assertThat(holds())
+                .map(status -> status.hold().id())
+                .containsExactly(held.hold().id());
+    }
+
+    @Test
+    void soIsSignOn() {
+        SignOn provider = new SignOn("https://id.example", "grid", "grid", "sub", "groups", "openid", "");
+        changePolicy(new RosterRequest.SetSignOn(provider));
+        assertThat(map().rules().signOn()).isNotEqualTo(provider);
+
+        restore(backup);
+        install(RollingUpgrade.PREVIOUS);
+        grant("user:ana", "read", "", "");
+
+        assertThat(map().rules().signOn()).isEqualTo(provider);
+    }
+}
