@@ -25,6 +25,10 @@ final class SalvageConsent {
     void obtain(boolean given) throws IOException {
         list("These servers do not answer, so whatever only they have is lost", losses.silentServers());
         list("Nothing is left of these groups", losses.emptyGroups());
+        if (losses.register()) {
+            output.progress("The device register, the deployed code and the audit trail are lost with the roster."
+                    + " Afterwards, deploy the code and assign the devices again.");
+        }
         list("These groups go back to the backup, and lose all that they took since", losses.groupsFromBackup());
         list("These copies are dropped, with every agent and message that only they have", losses.droppedCopies());
         list(
@@ -32,6 +36,9 @@ final class SalvageConsent {
                 losses.forgetfulHomes());
         list("The logs end at different moments", losses.conflicts());
         list("These agents are lost, and their names will be retired", losses.lost());
+        list(
+                "These agents are in no depot, and have probably retired since their homes' logs end. Their names will be retired",
+                losses.perhapsRetired());
         list("These agents go back to an earlier stay, and lose all that they did since", losses.outdated());
         list("These agents have a second, older copy, which is dropped", losses.doubled());
         list("These agents lose so many messages, which they had left in a depot when they hopped", losses.lostMail());

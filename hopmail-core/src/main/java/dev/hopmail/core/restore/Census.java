@@ -108,6 +108,18 @@ final class Census {
         agents.forEach(this::countTail);
     }
 
+    /**
+     * Whether those that are {@link #lost} have probably retired after their homes' logs end. An agent enters a depot only in a
+     * parcel, so with every depot and parcel at hand it can have gone in no other way.
+     */
+    boolean lostHaveRetired(ClusterMap map) {
+        return remains.source() == Restore.Source.SALVAGE
+                && !evenness.lacksParcels()
+                && map.groups().stream()
+                        .filter(group -> group.kind() != ClusterMap.Kind.ROSTER && !group.unused())
+                        .allMatch(group -> remains.groups().contains(group.id()) && remains.eraOf(group.id()) == map.era());
+    }
+
     private void countTail(String agent, Whereabouts copy) {
         for (Segment segment : copy.segments()) {
             // Another era may have used its number for other mail.

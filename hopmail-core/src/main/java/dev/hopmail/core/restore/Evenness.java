@@ -54,6 +54,11 @@ final class Evenness {
         return found.stream().sorted().toList();
     }
 
+    /** Whether a group has let go of a parcel that its target does not have. */
+    boolean lacksParcels() {
+        return !ends.withDropped().isEmpty() || ends.used().stream().anyMatch(channel -> !inMap(channel.target()));
+    }
+
     private boolean inMap(int group) {
         return map.groups().stream().anyMatch(each -> each.id() == group);
     }

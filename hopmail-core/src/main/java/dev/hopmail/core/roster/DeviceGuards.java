@@ -24,11 +24,13 @@ final class DeviceGuards {
     private final Topology topology;
     private final DepotPoll poll;
     private final HoldSet holds = new HoldSet();
+    private final ForgottenDevices forgotten;
 
     DeviceGuards(RosterState state, DepotPoll poll) {
         this.state = state;
         this.topology = state.topology();
         this.poll = poll;
+        this.forgotten = new ForgottenDevices(state);
         state.holds.book.active().all().forEach(holds::add);
         poll.holds().filter(state.holds.book::lacks).forEach(holds::add);
     }
@@ -68,6 +70,12 @@ final class DeviceGuards {
                         throw conflict(hold.label() + " names a host that has been removed, and that may have had "
                                 + device + holdFirst(device));
                     });
+            holds.on(device)
+                    .filter(hold -> !topology.mayCover(hold.scope(), to))
+                    .forEach(hold -> forgotten.under(hold.scope()).ifPresent(host -> {
+                        throw conflict(hold.label() + " may cover " + device + ", since "
+                                + ForgottenDevices.advice(host) + " Or hold this one by its name");
+                    }));
         }
         Stream.concat(silentDepots(device), heirsUntold(device, to)).findFirst().ifPresent(depot -> {
             throw conflict("depot " + depot + " does not answer, so a hold or an unknown outcome could fail to follow "
@@ -123,7 +131,10 @@ final class DeviceGuards {
         regionalHoldsAt(host).findFirst().ifPresent(hold -> {
             throw conflict(
                     hold.label() + " covers the devices of " + host.name()
-                            + " only while it is in the cluster. Hold each of them by its name first: hopmail hold add --device NAME");
+                            + " only while it is in the cluster"
+                            + (forgotten.at(host.name())
+                                    ? ", and " + ForgottenDevices.advice(host.name()) + " Then hold each by its name"
+                                    : ". Hold each of them by its name first: hopmail hold add --device NAME"));
         });
     }
 
@@ -141,7 +152,7 @@ final class DeviceGuards {
         });
         if (poll.wentUnanswered(DepotPoll.depotsOf(host))
                 && state.met.contains(host.depot())
-                && !devicesFreeOfNamedHolds(host).isEmpty()) {
+                && (forgotten.at(host.name()) || !devicesFreeOfNamedHolds(host).isEmpty())) {
             String reason = "its depot did not answer when it was revoked, and may have a hold on its region";
             bequests.add(
                     new HoldRequest.Place("", HoldScope.ofHost(host.name()), "", reason).hold(Roster.SELF, micros));
@@ -153,8 +164,8 @@ final class DeviceGuards {
         List<Hold> regional = holds.at(host.region(), host.name()).stream()
                 .filter(hold -> hold.scope().namesPlace() && hold.scope().host().isEmpty())
                 .toList();
-        if (regional.isEmpty()) {
-            return Stream.empty();
+        if (regional.isEmpty() || forgotten.at(host.name())) {
+            return regional.stream();
         }
         List<String> devices = devicesFreeOfNamedHolds(host);
         return regional.stream().filter(hold -> devices.stream().anyMatch(hold.scope()::coversDevice));

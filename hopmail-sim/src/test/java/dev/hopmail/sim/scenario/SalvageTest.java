@@ -422,6 +422,21 @@ class SalvageTest {
     }
 
     @Test
+    void anAgentThatRetiredAfterItsHomesLogEndsIsNotCalledLost() {
+        List<Folder> early = copy();
+        rig.send("a", "retire");
+        rig.until(() -> rig.copies() == 1);
+        takeBack(rig.home(), early);
+
+        Losses losses = Backup.salvage(rig.cluster).losses();
+
+        assertThat(losses.lost()).isEmpty();
+        assertThat(losses.perhapsRetired()).containsExactly("a");
+        rig.runSeconds(3);
+        assertThatThrownBy(() -> rig.create("a", "host-1")).hasMessageContaining("has been used");
+    }
+
+    @Test
     void aLostRosterIsRebuiltFromTheServersMap() {
         lose(ClusterMap.ROSTER);
 
