@@ -10,4 +10,4 @@
 
 **Test.** The script, and `SplitSitesTest`.
 
-**Cost.** None. If the old cluster was never rejoined, the file must still be deleted by hand, since a new cluster with no failover says nothing.
+**Cost.** None. A failover that was never rejoined is [another bug](split-outlasts-a-new-founding.md).

@@ -1,5 +1,6 @@
 package dev.hopmail.core.node;
 
+import org.slf4j.event.Level;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,13 @@ public final class Failovers {
         saved = found;
         save = keep;
         found.failovers().forEach(this::learn);
+    }
+
+    /** For a host with a new data folder, whose cluster may have been founded afresh in the same era. Servers tell it again. */
+    public synchronized void forget() {
+        var _ = keep(FailoverHistory.NONE);
+        split = false;
+        history = FailoverHistory.NONE;
     }
 
     synchronized void entered(Era next) {
@@ -103,7 +111,7 @@ public final class Failovers {
         if (!merged.equals(history)) {
             // Even with a failed disk it must stop, or let its site go on.
             var _ = keep(merged);
-            adopt(merged);
+            adopt(merged, true);
         }
     }
 
@@ -120,7 +128,7 @@ public final class Failovers {
         if (order.era() != era || !keep(merged)) {
             return false;
         }
-        adopt(merged);
+        adopt(merged, true);
         return true;
     }
 
@@ -133,17 +141,18 @@ public final class Failovers {
 
     private void learn(Failover failover) {
         if (failover.era() == era) {
-            adopt(history.with(failover));
+            // What a client has saved may be of an earlier founding.
+            adopt(history.with(failover), server);
         }
     }
 
-    private void adopt(FailoverHistory next) {
+    private void adopt(FailoverHistory next, boolean certain) {
         boolean newlySplit = next.split() && !split;
         boolean changesSites = !next.alone().equals(history.alone());
         split = next.split();
         history = next;
         if (newlySplit) {
-            LOG.error(SPLIT);
+            LOG.atLevel(certain ? Level.ERROR : Level.DEBUG).log(SPLIT);
             awaitingSplit.forEach(Runnable::run);
         } else if (server && changesSites) {
             LOG.warn("{}", next.alone().isEmpty() ? "Both sites take part again" : "Only " + next.alone() + " serves");

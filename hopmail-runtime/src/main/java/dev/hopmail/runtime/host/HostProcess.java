@@ -95,6 +95,9 @@ public final class HostProcess implements AutoCloseable {
         era = savedEra.load();
 
         seen = folder == null ? Seen.in(new HashMap<>()) : SeenFile.open(folder);
+        if (folder != null && era.none()) {
+            network.eras().failovers().forget();
+        }
         network.eras().heard(era);
         if (folder != null) {
             FailoverFile.keepPledges(folder, network.eras().failovers().pledges());
