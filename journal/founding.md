@@ -26,7 +26,7 @@ A home used to wait after a power cut only for the depots that it or the roster 
 Now it waits for every depot in its map. A home that has just been founded does not, or one district that is installed late would stop all creations.
 
 That wait needs a way out, so removing a server from a depot that never formed gives the depot other founders. The roster's list of depots that homes have heard from says which have formed.
-Two lost founders may still have committed a first roll that nobody heard of. If both return before their removal has revoked them, their landmarks can halt the new log. That was reasoned, and has no test.
+Two lost founders may still have committed a first roll that nobody heard of. If both return before their removal has revoked them, [nobody hears that log](bugs/log/removed-founders-unseat-new-depot.md).
 
 ## What is left
 

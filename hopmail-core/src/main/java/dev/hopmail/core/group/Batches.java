@@ -160,10 +160,10 @@ final class Batches<R> implements OpenEntry {
     /** Proposes at once after a quiet spell. Otherwise records gather for a moment, to share a sync and a packet. */
     void flush(ReplicatedLog log) {
         pace.burst();
-        if ((urgent || !full.isEmpty()) && !clock.settled()) {
-            return;
+        if (urgent || !full.isEmpty()) {
+            clock.review();
         }
-        if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
+        if (urgent && clock.settledAt(lastAddedNanos) && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = context.env().nanos();
             long wait = pace.untilCut(
                     now,
@@ -180,7 +180,7 @@ final class Batches<R> implements OpenEntry {
                 context.env().schedule(wait, () -> wakeScheduled = false);
             }
         }
-        while (!full.isEmpty()) {
+        while (!full.isEmpty() && clock.settledAt(full.getFirst().addedNanos())) {
             Batch batch = restamped(full.remove());
             if (uncommitted.isEmpty()) {
                 waitingSince = context.env().nanos();

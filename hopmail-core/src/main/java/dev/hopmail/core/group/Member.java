@@ -226,7 +226,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     topology.district(group).size(),
                     leaders.groups().size());
         }
-        var _ = steadyClock.settled();
+        steadyClock.review();
         batches.tick();
         cut.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
@@ -292,6 +292,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void dispatch(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
         if (link.peer().isClient() && !(frame instanceof CallFrame.Call)) {
+            return;
+        }
+        if (role == Identity.Role.SERVER
+                && !(frame instanceof CallFrame.Call)
+                && hasLeftForGood(link.peer().name(), link.peerGroup())) {
             return;
         }
         if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony)) {
@@ -394,6 +399,14 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (leader != null && !leader.equals(server) && env.levels().has(Feature.ANSWERED_BRIEFINGS)) {
             link.send(new GroupFrame.LedBy(leader, log.term()));
         }
+    }
+
+    /** A server is revoked only once all its groups have moved. Two that a depot was founded without may have a log of their own. */
+    private boolean hasLeftForGood(String other, int itsGroup) {
+        ClusterMap.Group listed = topology.map().retiring().contains(other) ? topology.group(itsGroup) : null;
+        return listed != null
+                && !listed.runsOn(other)
+                && !(itsGroup == group && log.status().voters().contains(other));
     }
 
     /** With the votes of empty members, such a one could found a second log beside that of the depot's present founders. */

@@ -55,6 +55,12 @@ final class SteadyClock {
     /** When its wall clock leapt ahead of the monotonic one, for as long as the others have yet to say why. */
     private @Nullable Long leaptNanos;
 
+    /** A further leap waits its turn, or a clock that keeps leaping would never be settled. */
+    private boolean leaptAgain;
+
+    /** Up to when the others have accounted for every leap. */
+    private long vouchedNanos;
+
     private final Set<String> answeredSinceLeap = new HashSet<>();
     private long waitsUntilNanos;
 
@@ -69,6 +75,7 @@ final class SteadyClock {
         this.kept = kept;
         this.env = env;
         wallLeadMicros = wallLeadMicros();
+        vouchedNanos = env.nanos();
     }
 
     SteadyTime now() {
@@ -85,22 +92,37 @@ final class SteadyClock {
     }
 
     /**
-     * Whether an entry may bear its time. A wall clock that leaps has been set, or has woken from a suspension in which this
-     * clock stood still. Only the other members can say which. Called at each tick too, so that drift makes no leap.
+     * Looks for a leap of the wall clock. One that leaps has been set, or has woken from a suspension in which this clock stood
+     * still. Only the other members can say which. Called at each tick too, so that drift makes no leap.
      */
-    boolean settled() {
+    void review() {
         if (!kept) {
-            return true;
+            return;
         }
         noticeLeap();
         long now = env.nanos();
         if (leaptNanos != null && (now - waitsUntilNanos > 0 || answeredSinceLeap.containsAll(asked.keySet()))) {
+            vouchedNanos = leaptNanos;
             leaptNanos = null;
             // If this member slept, what the silent ones said before that is of no use.
             claims.keySet().retainAll(answeredSinceLeap);
             followLeaps();
+            if (leaptAgain) {
+                askAboutLeap(now);
+            }
         }
-        return leaptNanos == null;
+    }
+
+    /** Whether, as of the last {@link #review}, an entry whose last record came then may bear its time. */
+    boolean settledAt(long nanos) {
+        return leaptNanos == null || nanos - vouchedNanos < 0;
+    }
+
+    private void askAboutLeap(long now) {
+        leaptNanos = now;
+        leaptAgain = false;
+        waitsUntilNanos = now + LONGEST_DOUBT_NANOS;
+        answeredSinceLeap.clear();
     }
 
     private void noticeLeap() {
@@ -113,10 +135,10 @@ final class SteadyClock {
         } else if (now - lastLeapNanos > LEAP_KEPT_NANOS) {
             leaptMicros = 0;
         }
-        if (leap > BEHIND_MICROS) {
-            leaptNanos = now;
-            waitsUntilNanos = now + LONGEST_DOUBT_NANOS;
-            answeredSinceLeap.clear();
+        if (leap > BEHIND_MICROS && leaptNanos == null) {
+            askAboutLeap(now);
+        } else if (leap > BEHIND_MICROS) {
+            leaptAgain = true;
         }
     }
 

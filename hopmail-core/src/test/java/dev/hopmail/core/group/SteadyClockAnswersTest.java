@@ -108,14 +108,16 @@ class SteadyClockAnswersTest {
         others.forEach(this::leaderAsks);
         leader.micros = 12_000_000;
         others.get("a").micros = 12_000_000;
-        assertThat(leader.clock.settled()).isFalse();
+        leader.clock.review();
+        assertThat(leader.clock.settledAt(leader.nanos())).isFalse();
 
         leaderAsks("a", others.get("a"));
         leaderAsks("b", others.get("b"));
         assertThat(leader.clock.now().micros()).as("the others may yet answer").isZero();
         leader.nanos += SECOND / 3;
 
-        assertThat(leader.clock.settled()).isTrue();
+        leader.clock.review();
+        assertThat(leader.clock.settledAt(leader.nanos())).isTrue();
         assertThat(leader.clock.now().micros()).isGreaterThanOrEqualTo(12_000_000);
     }
 

@@ -2,7 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,8 +66,9 @@ class SuspensionTest {
         assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
     }
 
-    @KnownIssue
-    void aLeaderWhoseClockKeepsLeapingCommitsThoughAMemberIsDown() {
+    @ParameterizedTest
+    @ValueSource(doubles = {0.2, 0.01})
+    void aLeaderWhoseClockKeepsLeapingCommitsThoughAMemberIsDown(double gapSeconds) {
         Rig rig = new Rig();
         rig.create("a", "host-1");
         rig.runSeconds(6);
@@ -83,15 +83,15 @@ class SuspensionTest {
 
         leader.skewClock(2_000_000);
         CompletableFuture<Receipt> receipt = rig.sender.send("a", "during");
-        for (int step = 2; step <= 50; step++) {
-            rig.runSeconds(0.2);
+        for (int step = 2; step <= 2 / gapSeconds; step++) {
+            rig.runSeconds(gapSeconds);
             leader.skewClock(step * 2_000_000L);
         }
         boolean committed = receipt.isDone();
         rig.runSeconds(1);
 
         assertThat(receipt).isCompletedWithValueMatching(Receipt::acknowledged);
-        rightBehaviour(() -> assertThat(committed).isTrue());
+        assertThat(committed).isTrue();
     }
 
     @ParameterizedTest
