@@ -20,7 +20,7 @@ For a minute afterwards the server is not handed the lead, so a crowd can move a
 **Stalled commits move no leader.** The heir would meet the same followers and the same load. The leader raises `commits-stalled` after 5 s instead.
 `/healthz` says so with a 200, because supervisors restart a server that fails it, and a restart leaves the group with one more unverified member. Only a stuck loop gives 503.
 
-**Left open.** With one of three members down, one complaint cannot tell whose fault it is. There is then an alert, and no change of leader.
+**With one of three members down,** one complaint cannot tell whose fault it is. [The callers then decide](bugs/log/unreachable-leader-stays-with-member-down.md).
 
 ## A stalled leader's hosts
 

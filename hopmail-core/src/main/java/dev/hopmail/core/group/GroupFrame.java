@@ -69,7 +69,7 @@ public sealed interface GroupFrame extends Frame {
     @Tag(67)
     record Lagging(String why) implements GroupFrame, Control {}
 
-    /** From a follower to a leader whose server takes no new links from it, with the members whose servers take them at once. */
+    /** From a follower to a leader whose server takes no new links from it, with the members whose servers do. It may be one itself. */
     @Tag(187)
     @Since(8)
     record Unreachable(List<String> prompt) implements GroupFrame, Control {}

@@ -49,7 +49,7 @@ final class GroupHealth {
             peers.send(
                     peers.peer(leader, context.group()),
                     new GroupFrame.Unreachable(members().stream()
-                            .filter(servers.prompt()::contains)
+                            .filter(member -> member.equals(context.server()) ? servers.entered() : servers.prompt().contains(member))
                             .toList()));
         }
         List<Alert> before = alerts;
@@ -104,18 +104,27 @@ final class GroupHealth {
     }
 
     /**
-     * Those that should lead in this member's place, once most of the group cannot dial it. One complaint is not enough, since
-     * the fault may be its sender's.
+     * Those that should lead in this member's place, once most of the group cannot dial it. The fault may be the sender's, so
+     * fewer complaints do only if nobody else is there to ask, and new callers get in at the sender and not here.
      */
     List<String> reachableHeirs() {
         long now = context.env().nanos();
         complaints.values().removeIf(complaint -> now - complaint.nanos() > COMPLAINT_LIFE_NANOS);
-        if (2 * complaints.size() <= members().size()) {
+        if (complaints.isEmpty() || (2 * complaints.size() <= members().size() && !onlyOthersTakeCallers())) {
             return List.of();
         }
         return members().stream()
                 .filter(member -> complaints.values().stream()
                         .anyMatch(complaint -> complaint.prompt().contains(member)))
                 .toList();
+    }
+
+    private boolean onlyOthersTakeCallers() {
+        List<String> unheard = log.status().unheard();
+        return !servers.entered()
+                && members().stream()
+                        .filter(member -> !member.equals(context.server()) && !unheard.contains(member))
+                        .allMatch(member -> complaints.containsKey(member)
+                                && complaints.get(member).prompt().contains(member));
     }
 }

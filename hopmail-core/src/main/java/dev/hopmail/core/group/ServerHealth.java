@@ -11,8 +11,9 @@ import java.util.Set;
  * @param onProbation those that are so, or lately were
  * @param prompt those that take new links at once
  * @param stuck by server, the groups whose loops it says are stuck
+ * @param entered whether this server has itself taken a new link in the last seconds
  */
 public record ServerHealth(
-        Set<String> unreachable, Set<String> onProbation, Set<String> prompt, Map<String, List<Integer>> stuck) {
-    static final ServerHealth UNKNOWN = new ServerHealth(Set.of(), Set.of(), Set.of(), Map.of());
+        Set<String> unreachable, Set<String> onProbation, Set<String> prompt, Map<String, List<Integer>> stuck, boolean entered) {
+    static final ServerHealth UNKNOWN = new ServerHealth(Set.of(), Set.of(), Set.of(), Map.of(), false);
 }

@@ -23,6 +23,9 @@ public final class Watchdog {
     /** In one beat, and so 20 a second. That is more than its fellows' own dials, and far less than one thread can do. */
     private static final int CROWD_HANDSHAKES = 4;
 
+    /** Less than it takes to find a server unreachable, so that such a caller came while the fault lasted. */
+    private static final long ENTERED_BEATS = 5_000_000_000L / RosterFrame.HEARTBEAT_NANOS;
+
     /**
      * How this server's own members are.
      *
@@ -45,6 +48,7 @@ public final class Watchdog {
     private List<Integer> stuck = List.of();
     private long handshakes;
     private boolean crowded;
+    private long beatsWithoutCaller;
 
     Watchdog(Env env, Members members) {
         this.env = env;
@@ -66,7 +70,8 @@ public final class Watchdog {
                 those(DialCheck::fails),
                 those(DialCheck::failedLately),
                 those(DialCheck::prompt),
-                Map.copyOf(stuckElsewhere));
+                Map.copyOf(stuckElsewhere),
+ beatsWithoutCaller < ENTERED_BEATS);
         unanswered.keySet().retainAll(groups);
         stalled.retainAll(groups);
         for (int group : groups) {
@@ -87,6 +92,7 @@ public final class Watchdog {
     private void countHandshakes() {
         long before = handshakes;
         handshakes = env.handshakesAnswered();
+        beatsWithoutCaller = handshakes > before ? 0 : beatsWithoutCaller + 1;
         crowded = handshakes - before >= CROWD_HANDSHAKES;
     }
 

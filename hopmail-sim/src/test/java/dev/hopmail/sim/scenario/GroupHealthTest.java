@@ -85,6 +85,38 @@ class GroupHealthTest {
         assertThat(rig.leaderOf(depot)).isEqualTo(leader);
     }
 
+    /** Leaves the leader one follower, and has a new client call for the next half minute. */
+    private void blockOneOfTwo(boolean theLeader) {
+        SimServer other = rig.cluster.servers().stream()
+                .filter(server -> !server.equals(leader) && !server.equals(follower()))
+                .findAny()
+                .orElseThrow();
+        other.machine().kill();
+        rig.runSeconds(3);
+        var _ = rig.network.blockNewLinks((theLeader ? leader : follower()).machine());
+        for (int second = 0; second < 30; second += 2) {
+            var _ = rig.newClient().sender("ops/" + second).send("a", "hello");
+            rig.runSeconds(2);
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseOnlyFollowerTakesTheCallersThatItCannot() {
+        blockOneOfTwo(true);
+
+        assertThat(rig.leaderOf(depot)).isEqualTo(follower());
+        rig.runSeconds(90);
+        assertThat(term()).isEqualTo(term + 1);
+    }
+
+    @Test
+    void anOnlyFollowerThatCannotDialDeposesNobody() {
+        blockOneOfTwo(false);
+        rig.runSeconds(90);
+
+        assertThat(term()).isEqualTo(term);
+    }
+
     @Test
     void aLeaderThatWorksThroughACrowdOfCallersStays() {
         SimNode caller = running(follower()).thread();
