@@ -49,6 +49,9 @@ final class KafkaSession implements ConsumerRebalanceListener {
     /** It counts the records of earlier assignments too. */
     private final Map<TopicPartition, Long> waitingBytes;
 
+    /** The consumer would wait for the offsets of these, and read no other partition meanwhile. */
+    private Set<TopicPartition> offline = Set.of();
+
     private long committedAt = System.nanoTime();
     private long topicsCheckedAt = System.nanoTime();
     private long ownersCheckedAt = System.nanoTime();
@@ -76,6 +79,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
 
     /** Before the bridge joins the group, which would take partitions from their owner. */
     void requireOwnOffsets(KafkaTopics topics) throws IOException {
+        offline = topics.offline();
         Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(topics.partitions());
         requireOwn(stored);
         // Release 0.6.0 named no owner, so only its folder shows that this bridge succeeds it.
@@ -153,6 +157,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
             if (!topics.ids().equals(topicIds)) {
                 return false;
             }
+            offline = topics.offline();
             watchOwners(topics);
             topicsCheckedAt = System.nanoTime();
         }
@@ -304,13 +309,15 @@ final class KafkaSession implements ConsumerRebalanceListener {
     }
 
     private void startNewPartitions() throws InterruptedException, IOException {
-        if (unstarted.isEmpty()) {
+        Set<TopicPartition> online = new HashSet<>(unstarted);
+        online.removeAll(offline);
+        if (online.isEmpty()) {
             return;
         }
-        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(Set.copyOf(unstarted));
+        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(online);
         requireOwn(stored);
         Map<TopicPartition, OffsetAndMetadata> reaches = new HashMap<>();
-        for (TopicPartition partition : unstarted) {
+        for (TopicPartition partition : online) {
             reaches.put(
                     partition,
                     bookmarkIn(stored, partition)

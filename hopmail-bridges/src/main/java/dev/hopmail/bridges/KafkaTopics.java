@@ -20,13 +20,14 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Those of a bridge's topics that exist, their partitions, and their live brokers' addresses. */
-record KafkaTopics(Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<String> brokers) {
+/** Those of a bridge's topics that exist, their partitions, those of these that have no leader, and their live brokers' addresses. */
+record KafkaTopics(Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<TopicPartition> offline, Set<String> brokers) {
     private static final int DESCRIBE_MILLIS = 15_000;
 
     static KafkaTopics read(Admin admin, List<String> names) throws InterruptedException, IOException {
         Map<String, Uuid> ids = new HashMap<>();
         Set<TopicPartition> partitions = new HashSet<>();
+        Set<TopicPartition> offline = new HashSet<>();
         Set<String> brokers = new TreeSet<>();
         for (var answer : admin.describeTopics(names, new DescribeTopicsOptions().timeoutMs(DESCRIBE_MILLIS))
                 .topicNameValues()
@@ -40,6 +41,9 @@ record KafkaTopics(Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<St
                 ids.put(topic.name(), topic.topicId());
                 topic.partitions().forEach(each -> partitions.add(new TopicPartition(topic.name(), each.partition())));
                 topic.partitions().stream()
+                        .filter(each -> each.leader() == null || each.leader().isEmpty())
+                        .forEach(each -> offline.add(new TopicPartition(topic.name(), each.partition())));
+                topic.partitions().stream()
                         .flatMap(partition -> partition.replicas().stream())
                         .filter(broker -> !broker.isEmpty())
                         .distinct()
@@ -48,7 +52,7 @@ record KafkaTopics(Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<St
                 // It must not stop the others.
             }
         }
-        return new KafkaTopics(ids, partitions, brokers);
+        return new KafkaTopics(ids, partitions, offline, brokers);
     }
 
     private static String address(Node broker) {

@@ -49,6 +49,7 @@ class KafkaClientsTest {
     private final BridgeTest cluster = new BridgeTest();
     private final Path deadLetters;
     private boolean revoked;
+    private boolean offline;
     private Map<TopicPartition, OffsetAndMetadata> stored = Map.of();
 
     private MockConsumer<byte[], byte[]> consumer = newConsumer();
@@ -75,7 +76,7 @@ class KafkaClientsTest {
     private Admin admin(Map<String, Object> config, Uuid id) {
         bootstraps.add(config.get("bootstrap.servers"));
         List<Node> replicas = List.of(new Node(1, "kafka-2", 9092), new Node(2, "::1", 9093), new Node(3, "", -1));
-        var partitions = List.of(new TopicPartitionInfo(0, replicas.getFirst(), replicas, replicas));
+        var partitions = List.of(new TopicPartitionInfo(0, offline ? null : replicas.getFirst(), replicas, replicas));
         connections.remove().run();
         var topic = KafkaFuture.completedFuture(new TopicDescription("alarms", false, partitions, Set.of(), id));
         var described = new DescribeTopicsResult(null, Map.of("alarms", topic)) {};
@@ -169,6 +170,17 @@ class KafkaClientsTest {
             revoked = true;
         });
         consumer.schedulePollTask(throwing(end));
+        assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
+    }
+
+    @Test
+    void aPartitionWithNoLeaderHoldsUpNoPoll() throws IOException {
+        offline = true;
+        consumer.schedulePollTask(() -> consumer.rebalance(List.of(PARTITION)));
+        // A real consumer would wait for its offsets, and read no other partition meanwhile. This one would throw.
+        consumer.schedulePollTask(() -> assertThat(consumer.paused()).containsExactly(PARTITION));
+        consumer.schedulePollTask(throwing(end));
+
         assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
     }
 

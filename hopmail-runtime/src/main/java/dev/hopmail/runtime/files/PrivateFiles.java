@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.files;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -12,7 +13,6 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -32,13 +32,18 @@ public final class PrivateFiles {
         return folder;
     }
 
-    /** Deletes a folder and all that is in it. */
+    /** Deletes a folder and all that is in it. What something else deletes meanwhile is no error. */
     public static void deleteTree(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
+        if (Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS)) {
+            try (Stream<Path> entries = Files.list(folder)) {
+                for (Path entry : entries.toList()) {
+                    deleteTree(entry);
+                }
+            } catch (NoSuchFileException gone) {
+                return;
             }
         }
+        Files.deleteIfExists(folder);
     }
 
     public static void replace(Path file, byte[] bytes) throws IOException {
