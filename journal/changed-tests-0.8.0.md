@@ -89,3 +89,11 @@ The run ended before its restore. On the same cores `d2eb09bd` was late after th
 
 In the layout `upgrade`, seed 84118 on `bd2307a9` broke only I11, 60 times. Each was a replay that did not report a jump with 16 later ones, while a server still ran 0.7.0, which keeps no more.
 The judge had lost that excuse for every release. It has it back for that time alone, which is **weaker**, and wants a second reader. The same record then passes.
+
+These changes came later, and want a second reader.
+
+| Test | Change |
+|---|---|
+| The control of `restore-onto-new-machines` | It demanded that old servers which a restore was told are off go on serving. Since 0.7.0 they must stop when reached, so it always failed. It now demands that they serve after the refused restore, and that they stop and keep their data after the other |
+| `UnformedGroupTest.itIsNotMovedButGivenOtherFounders` | The founder is now stopped first. Replacing one that runs [was the bug](bugs/log/removal-races-a-depots-founding.md), and two new tests cover that |
+| `SuspensionTest.aLeaderWhoseClockKeepsLeaping…` | It was an expected failure. It must now commit within 2 s, where it had 10, and also with 100 leaps a second |

@@ -17,7 +17,8 @@ A peer that starts later with 0.6.0 follows to level 7, and one with 0.5.0 is re
 
 **A wrong guess.** At first any `ConnectException` but a timeout meant that the peer was stopped. Netty's epoll transport also throws it for a `blackhole` or `prohibit` route,
 and only a name's last address was judged. A survey behind such routes called every peer stopped, so a cut-off server would have raised the level. Now each address must answer with a refusal.
-A firewall that answers in the peer's name with a reset still cannot be told from a stopped server.
+A firewall that answers in the peer's name with a reset still cannot be told from a stopped server, since both give the same packet.
+Only a greeting from enough upgraded peers would be proof. Each server would then have to listen, and wait, before it opens its folder. That was judged by reading, and not built.
 
 **Tests.** `MigrationTest`, `SocketsTest` and `KeptDataTest`. The scripts `upgrade-from-050` and `upgrade-from-unfinalised-060` in `faults/operations` run the real 0.5.0 and 0.6.0.
 

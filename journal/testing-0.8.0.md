@@ -35,9 +35,7 @@ Most of the other older scripts have not run. Each fix's author ran its control,
 - An MQTT bridge that its broker refuses leaves a note of its use.
 - Four or more dead Modbus units may starve a neighbour (`ModbusLine`).
 - An agent that asks once for each of over 10,000 waiting messages pauses at the limit on timers, and `retry` does not free it.
-- A salvage with an older home calls agents lost that had probably just retired. `deploy --canary` says that a canary goes on when a restore has withdrawn it.
-- Just after a failover, `servers remove` said that no server could take over, though three ran at that site.
+- `deploy --canary` says that a canary goes on when a restore has withdrawn it.
 - If a dead host's spool holds events while its standby goes on, the gap comes only when that host returns or is removed.
 - A lane whose opening was denied opens all the same, if the right is granted before a server's copy of the request arrives.
-- The control of `restore-onto-new-machines` fails, on 0.7.0 too: a group of the old cluster ends with no leader.
 - The control of `boot-inherits-another-sources-mark` once failed to save its first records, on a machine with eight times too much work. Its logs were not kept.

@@ -3,6 +3,7 @@
 The replicated log, disks, elections and membership. [The index](../README.md) lists the other folders.
 
 - [A `trust-disk` that was held up could trust a later boot's disk](late-word-trusts-later-boot.md)
+- [A clock that kept leaping stalled a depot](leaping-clock-stalls-depot.md)
 - [A copied frame was decoded in the newest format](frame-copy-forgets-its-format.md)
 - [A deposed leader's late read ended its server](deposed-leaders-late-read-ends-server.md)
 - [A depot waited for a founder that died as it formed](founder-dies-as-its-depot-forms.md)
@@ -12,6 +13,7 @@ The replicated log, disks, elections and membership. [The index](../README.md) l
 - [A former leader of five took itself for one that had gone back](former-leader-disowns-its-tail.md)
 - [A former leader refused callers after a fresh start](former-leader-refuses-after-a-fresh-start.md)
 - [A founder that missed the first roll counted as a lost disk](founder-that-missed-the-first-roll.md)
+- [A founder whose disk failed kept its depot from forming](founder-without-disk-holds-up-depot.md)
 - [A group whose disks hung was not shown as stalled](hung-disks-are-no-stall.md)
 - [A home of a new cluster never created an agent](new-home-never-asks-the-roster-again.md)
 - [A large turn on a thin line deposed leader after leader](thin-line-deposes-leaders.md)
@@ -27,13 +29,16 @@ The replicated log, disks, elections and membership. [The index](../README.md) l
 - [A returning server took the votes of a sound majority](returning-server-unverifies-its-majority.md)
 - [A second replacement did nothing](second-replace-does-nothing.md)
 - [A server could not be replaced by a spare that had just got a member](heir-is-a-member-already.md)
+- [A server did not start if a spill file vanished meanwhile](vanishing-spill-file-stops-start.md)
 - [A server that went back by seconds lost acknowledged mail](server-goes-back-by-seconds.md)
+- [A server was removed from a depot just as it founded it](removal-races-a-depots-founding.md)
 - [A short pause of the old server let a lagging one take its place](pause-ends-replacement-early.md)
 - [A stale leader and two emptied disks of four were a quorum](two-empty-disks-of-four.md)
 - [A woken leader committed with two emptied disks](woken-leader-counts-empty-disks.md)
 - [After a long election, distant hosts were declared down](long-election-downs-distant-hosts.md)
 - [An election sent a moving host to a depot that it could not reach](election-strands-a-moving-host.md)
 - [An overload kept a new member out for as long as it lasted](load-keeps-new-member-out.md)
+- [An unreachable leader kept its lead while a member was down](unreachable-leader-stays-with-member-down.md)
 - [Copies between which only mail had passed were restored as even](uneven-copies-lose-mail.md)
 - [Damage at the end of a log passed for a torn write](damaged-end-passes-for-torn.md)
 - [Elections never ended if each takeover silenced its leader](takeovers-bring-elections.md)
@@ -51,3 +56,4 @@ The replicated log, disks, elections and membership. [The index](../README.md) l
 - [The last group never reached a new size](last-group-never-shrinks.md)
 - [The simulator's last comparison spoiled a member's snapshot](comparison-spoils-a-snapshot.md)
 - [`trust-disk` told its risks late, and over HTTP not at all](trust-disk-asks-nothing-over-http.md)
+- [Two removed founders kept unseating their depot's new leader](removed-founders-unseat-new-depot.md)

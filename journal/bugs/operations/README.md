@@ -45,6 +45,8 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [A long copy made its newcomer weak](long-copy-makes-newcomer-weak.md)
 - [A long reason paused its agent, and its command was never given](long-reason-pauses-its-agent.md)
 - [A machine that joined again went on running a removed host](start-keeps-removed-host.md)
+- [A member moved to a server that lacked the disk for its backlog](member-moves-to-server-without-disk.md)
+- [A move to a server that had died was never called off](move-to-dead-server-never-ends.md)
 - [A moved member made a backup start over](moved-member-restarts-backup.md)
 - [A new district is founded on a server that its full disk has stopped](new-district-is-given-to-full-server.md)
 - [A parked agent that was paused or retiring was not listed as parked](parked-agent-is-not-listed.md)

@@ -19,6 +19,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A dead restore came back over the one that was run in its place](dead-restore-outranks-its-rerun.md)
 - [A dead restore's era came back through an emptied server](dead-restore-returns-through-emptied-server.md)
 - [A dead restore's era came back through an old disk](dead-restore-returns-through-old-disk.md)
+- [A device left a held host after the register was lost](lost-register-frees-held-device.md)
 - [A device that another host had worked acted again after a restore](device-lent-to-another-host-is-not-locked.md)
 - [A district that was added after a restore repeated commands](new-district-repeats-commands.md)
 - [A district that was added again after a restore never formed](district-added-again-never-forms.md)
@@ -67,6 +68,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [A restored backup of 0.6.0 could not fail over](old-backup-keeps-approvals-and-sites.md)
 - [A running backup reported cuts whose files were gone](running-backup-reports-cuts-whose-files-are-gone.md)
 - [A salvage believed hops and retirements that a restore had undone](salvage-takes-undone-future.md)
+- [A salvage called agents lost that had retired](salvage-calls-retired-agents-lost.md)
 - [A salvage dropped a hold that only the dropped site had released](salvage-drops-kept-sites-hold.md)
 - [A salvage dropped the one sound copy of a halted group](salvage-prefers-halted-log-to-sound-one.md)
 - [A salvage kept the dropped site's map](salvage-keeps-dropped-sites-map.md)
@@ -102,6 +104,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [After going back to 0.3.0, the next upgrade was held](second-upgrade-is-held.md)
 - [An emptied cluster hid a host's lost disk](emptied-cluster-hides-a-hosts-lost-disk.md)
 - [An old cluster served beside the restored one](old-cluster-serves-beside-restored-one.md)
+- [An old cluster's failovers stopped the commands of a new one](split-outlasts-a-new-founding.md)
 - [An older command restored without the newer guards](old-restore-command-drops-approvals.md)
 - [An older copy of a host's folder locked nothing](older-host-folder-locks-nothing.md)
 - [An order to a drill turned the real cluster's folder to the drill](drill-rewrites-the-folder-in-use.md)
@@ -129,6 +132,7 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [Replacing one lost server waited for the other](replace-waits-for-second-lost-server.md)
 - [Restart evidence vouched for an old folder after `trust-disk`](old-folder-after-trust-disk.md)
 - [Restored servers refused one that had been replaced since the backup](restored-servers-refuse-replaced-one.md)
+- [Running servers seemed down just after a failover](survivors-seem-down-after-failover.md)
 - [Senders to an agent that a backup had in a parcel were not fenced](restore-leaves-hopper-unfenced.md)
 - [Servers gave up an era that they had confirmed](announced-era-is-given-up.md)
 - [Servers of 0.5.0 refused a backup of level 6 as "data of level 7"](old-servers-blame-the-data-for-a-hold.md)

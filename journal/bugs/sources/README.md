@@ -4,6 +4,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 
 - [A Kafka bridge did not report losing its dead letters](lost-kafka-dead-letters-are-no-gap.md)
 - [A Kafka bridge of 0.5.0 missed a restore after a newer one had rewound](old-bridge-misses-restore-after-rewind.md)
+- [A Kafka partition with no leader held up the others](offline-partition-holds-up-the-others.md)
 - [A Kafka replay on another machine makes dead letters](replay-elsewhere-makes-dead-letters.md)
 - [A boot inherited another source's mark](boot-inherits-another-sources-mark.md)
 - [A bridge ended when it could not write waiting records](failed-write-ends-the-bridge.md)

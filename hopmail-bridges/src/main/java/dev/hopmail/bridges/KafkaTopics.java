@@ -21,7 +21,8 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Those of a bridge's topics that exist, their partitions, those of these that have no leader, and their live brokers' addresses. */
-record KafkaTopics(Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<TopicPartition> offline, Set<String> brokers) {
+record KafkaTopics(
+        Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<TopicPartition> offline, Set<String> brokers) {
     private static final int DESCRIBE_MILLIS = 15_000;
 
     static KafkaTopics read(Admin admin, List<String> names) throws InterruptedException, IOException {

@@ -49,7 +49,9 @@ final class GroupHealth {
             peers.send(
                     peers.peer(leader, context.group()),
                     new GroupFrame.Unreachable(members().stream()
-                            .filter(member -> member.equals(context.server()) ? servers.entered() : servers.prompt().contains(member))
+                            .filter(member -> member.equals(context.server())
+                                    ? servers.entered()
+                                    : servers.prompt().contains(member))
                             .toList()));
         }
         List<Alert> before = alerts;

@@ -14,6 +14,10 @@ import java.util.Set;
  * @param entered whether this server has itself taken a new link in the last seconds
  */
 public record ServerHealth(
-        Set<String> unreachable, Set<String> onProbation, Set<String> prompt, Map<String, List<Integer>> stuck, boolean entered) {
+        Set<String> unreachable,
+        Set<String> onProbation,
+        Set<String> prompt,
+        Map<String, List<Integer>> stuck,
+        boolean entered) {
     static final ServerHealth UNKNOWN = new ServerHealth(Set.of(), Set.of(), Set.of(), Map.of(), false);
 }

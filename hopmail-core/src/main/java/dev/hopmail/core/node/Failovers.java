@@ -1,6 +1,5 @@
 package dev.hopmail.core.node;
 
-import org.slf4j.event.Level;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * What one process knows of its era's failovers. Every link carries that ahead of later frames, so two sites that have both

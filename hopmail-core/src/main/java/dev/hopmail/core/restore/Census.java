@@ -117,7 +117,8 @@ final class Census {
                 && !evenness.lacksParcels()
                 && map.groups().stream()
                         .filter(group -> group.kind() != ClusterMap.Kind.ROSTER && !group.unused())
-                        .allMatch(group -> remains.groups().contains(group.id()) && remains.eraOf(group.id()) == map.era());
+                        .allMatch(group ->
+                                remains.groups().contains(group.id()) && remains.eraOf(group.id()) == map.era());
     }
 
     private void countTail(String agent, Whereabouts copy) {

@@ -56,7 +56,7 @@ public record Losses(
                         group -> salvage && group.kind() == ClusterMap.Kind.HOME && mayLackItsEnd(remains, group.id())),
                 census.evenness.conflicts(),
                 retired ? List.of() : List.copyOf(census.lost),
- retired ? List.copyOf(census.lost) : List.of(),
+                retired ? List.copyOf(census.lost) : List.of(),
                 List.copyOf(census.outdated),
                 List.copyOf(census.doubled),
                 census.lostMail.entrySet().stream()

@@ -129,12 +129,11 @@ final class DeviceGuards {
             throw conflict("events still wait in the spool of " + host.name() + waitOrStop(host.name()));
         }
         regionalHoldsAt(host).findFirst().ifPresent(hold -> {
-            throw conflict(
-                    hold.label() + " covers the devices of " + host.name()
-                            + " only while it is in the cluster"
-                            + (forgotten.at(host.name())
-                                    ? ", and " + ForgottenDevices.advice(host.name()) + " Then hold each by its name"
-                                    : ". Hold each of them by its name first: hopmail hold add --device NAME"));
+            throw conflict(hold.label() + " covers the devices of " + host.name()
+                    + " only while it is in the cluster"
+                    + (forgotten.at(host.name())
+                            ? ", and " + ForgottenDevices.advice(host.name()) + " Then hold each by its name"
+                            : ". Hold each of them by its name first: hopmail hold add --device NAME"));
         });
     }
 

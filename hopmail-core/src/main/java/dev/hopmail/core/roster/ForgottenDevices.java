@@ -46,7 +46,7 @@ final class ForgottenDevices {
     }
 
     static String advice(String host) {
-        return "the salvage left no record of which devices " + host + " has. Assign them first: hopmail devices assign "
-                + host + " DEVICE...";
+        return "the salvage left no record of which devices " + host
+                + " has. Assign them first: hopmail devices assign " + host + " DEVICE...";
     }
 }

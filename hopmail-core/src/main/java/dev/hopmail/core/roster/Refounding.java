@@ -47,7 +47,7 @@ final class Refounding {
                     .toList();
             if (absent.size() == 1
                     && keepsToOneSeat(depot, absent.getFirst())
-                    && watchers.silentNanos(absent.getFirst()) > PATIENCE_NANOS
+                    && watchers.outNanos(absent.getFirst()) > PATIENCE_NANOS
                     && replace(depot, servers.server(absent.getFirst()))) {
                 return;
             }

@@ -234,7 +234,7 @@ public final class Roster implements Service<RosterRecord> {
                 || change instanceof RosterRequest.SetGroupSize
                 || change instanceof RosterRequest.SetNear) {
             BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
-                    ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)
+                    ? () -> !isDue(request) || (hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos))
                     : () -> polled.getAsBoolean() && hasHeard("");
             onceHeard(heard, context.term(), askedNanos, () -> enqueue(task));
         } else if (polled.getAsBoolean()) {
@@ -284,13 +284,12 @@ public final class Roster implements Service<RosterRecord> {
         }
     }
 
-    /** A group that has only just formed takes two heartbeats to be reported. */
+    /** A group that has only just formed takes two heartbeats to be reported. One whose members all run is about to form. */
     private boolean hasHeardGroupsOf(String server, long askedNanos) {
         boolean waited = watchers.complete() && context.env().nanos() - askedNanos > 5 * RosterFrame.HEARTBEAT_NANOS;
-        return waited
-                || state.map().groups().stream()
-                        .allMatch(
-                                group -> !group.members().contains(server) || Decision.canMove(group, watchers.formed));
+        return state.map().groups().stream()
+                .filter(group -> group.members().contains(server) && !Decision.canMove(group, watchers.formed))
+                .allMatch(group -> waited && !watchers.working().containsAll(group.members()));
     }
 
     /** Whether that server has been heard, or without a name, all that are likely to be. */
@@ -776,6 +775,9 @@ public final class Roster implements Service<RosterRecord> {
         }
         if (Refounding.mayBeDue(state, watchers)) {
             decideAlone(decision -> new Refounding(decision, watchers).replaceOneFounder());
+        }
+        if (StrandedMoves.exist(map, watchers)) {
+            advise("calling off", decision -> StrandedMoves.callOffOne(decision, watchers));
         }
         if (!state.owed.isEmpty()) {
             advise("sharing", decision -> new Shares(decision).moveOne(watchers.working()));

@@ -75,24 +75,37 @@ public final class ServerChanges {
         List<Server> named = heirs.stream().map(heir -> heir(heir, old, up)).toList();
         List<Server> running = possibleHeirs(old, up);
         List<Group> moved = movesOff(old, group -> group.members().containsAll(heirs) ? running : named).stream()
-                .map(next -> refoundedIfUnformed(next, up))
+                .map(next -> refoundedIfUnformed(next, name, up))
                 .toList();
         boolean idle = Stream.concat(moved.stream(), map.groups().stream().filter(Group::moving))
                 .noneMatch(group -> group.runsOn(name));
-        List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
         decision.repair(
-                new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked), lostWith(old, up));
+                new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), List.of()), lostWith(old, up));
+        if (idle) {
+            // Apart, since the check compares each group with what it was, and so needs the server in the map.
+            decision.records.add(RosterRecord.Edited.ofRevoked(List.of(RosterState.revocationOfServer(name))));
+        }
         decision.audit(
                 "remove server",
                 name,
                 moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
     }
 
-    /** A depot that has never formed has no log to move, so its new members found it. */
-    private Group refoundedIfUnformed(Group next, Set<String> up) {
-        return map.groups().stream().anyMatch(group -> group.id() == next.id() && decision.neverFormed(group, up))
-                ? new Group(next.id(), next.kind(), next.members()).withUnused(next.unused())
-                : next;
+    /**
+     * A depot that has never formed has no log to move, so its new members found it. A founder that runs may be forming it at
+     * this moment, and that log would need it until it had moved.
+     */
+    private Group refoundedIfUnformed(Group next, String leaver, Set<String> up) {
+        if (map.groups().stream().noneMatch(group -> group.id() == next.id() && decision.neverFormed(group, up))) {
+            return next;
+        } else if (up.contains(leaver)) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    next.label() + " has not formed yet, and " + leaver
+                            + " may be founding it. Try again when hopmail status is" + " healthy, or stop " + leaver
+                            + " first");
+        }
+        return new Group(next.id(), next.kind(), next.members()).withUnused(next.unused());
     }
 
     /** A server that is leaving has no place left to give, so only a repeat of its order can succeed. */

@@ -68,6 +68,10 @@ final class Watchers {
 
         boolean open = true;
         boolean diskFails;
+
+        /** When it last said that its disk works, or when this leader began. */
+        long workedNanos;
+
         RosterFrame.@Nullable Memory memory;
         List<Integer> backedUp = List.of();
 
@@ -95,6 +99,7 @@ final class Watchers {
         byServer.put(link.peer().name(), watcher);
         watcher.heardNanos = env.nanos();
         watcher.diskFails = watch.diskFails();
+        watcher.workedNanos = !watch.diskFails() ? env.nanos() : old == null ? sinceNanos : old.workedNanos;
         watcher.memory = watch.memory();
         watcher.backedUp = watch.backedUp();
         watcher.namedVersion = have.version();
@@ -237,10 +242,16 @@ final class Watchers {
                 .collect(Collectors.toSet());
     }
 
-    /** Whether that server is up, and has said that it has that map. */
+    /** Whether that server is {@linkplain #working working}, and has said that it has that map. */
     boolean runsWith(String server, ClusterMap map) {
         Watcher watcher = byServer.get(server);
-        return watcher != null && up().contains(server) && watcher.namedVersion == map.version();
+        return watcher != null && working().contains(server) && watcher.namedVersion == map.version();
+    }
+
+    /** For how long that server has been silent or without its disk, from the start of this leadership at the earliest. */
+    long outNanos(String server) {
+        Watcher watcher = byServer.get(server);
+        return env.nanos() - (watcher == null ? sinceNanos : watcher.workedNanos);
     }
 
     /** Counts from the start of this leadership at the earliest. */

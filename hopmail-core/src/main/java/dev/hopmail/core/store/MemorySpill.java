@@ -24,6 +24,7 @@ public final class MemorySpill {
     public final class Disk implements SpillDisk {
         private final Sizes sizes;
         private final boolean holdsMail;
+        private long ownBytes;
 
         private Disk(Sizes sizes, boolean holdsMail) {
             this.sizes = sizes;
@@ -52,7 +53,13 @@ public final class MemorySpill {
             return keptBytes;
         }
 
+        /** This member's part of {@link #usedBytes}. */
+        public long ownBytes() {
+            return ownBytes;
+        }
+
         private void grew(long bytes) {
+            ownBytes += bytes;
             usedBytes += bytes;
             keptBytes += holdsMail ? 0 : bytes;
         }

@@ -7,6 +7,7 @@ import dev.hopmail.core.group.Member;
 import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.MemoryBudget;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.function.Consumer;
 
 /** The members of groups that one server runs, as its {@link ServerSupervisor} controls them. Called on the supervisor's thread. */
@@ -19,6 +20,9 @@ public interface Members {
 
     /** The heap that they share. */
     MemoryBudget memory();
+
+    /** The disk that they share for waiting mail. */
+    RosterFrame.Backlog backlog();
 
     /** Gives every running member a newer map. */
     void update(Topology topology);

@@ -35,6 +35,7 @@ final class RosterLink {
     private long patienceNanos = SILENCE_NANOS;
     private long leaderVersion;
     private int attempt;
+    private String dialled = "";
 
     RosterLink(Env env, String server, Seen seen, Members members) {
         this.members = members;
@@ -48,6 +49,9 @@ final class RosterLink {
         if (link != null && env.nanos() - heardNanos > patienceNanos) {
             drop(link);
             patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
+        }
+        if (link != null && isFenced(dialled, topology)) {
+            drop(link);
         }
         if (link == null) {
             link = dialNext(topology);
@@ -75,7 +79,7 @@ final class RosterLink {
         topology.map().groups().stream()
                 .filter(group -> group.runsOn(server))
                 .forEach(group -> held.put(group.id(), members.memory().heldBy(group.id())));
-        return new RosterFrame.Memory(members.memory().bytes(), held);
+        return new RosterFrame.Memory(members.memory().bytes(), held, members.backlog());
     }
 
     /**
@@ -90,10 +94,21 @@ final class RosterLink {
         attempt = (attempt + 1) & Integer.MAX_VALUE;
         if (turn < roster.size()) {
             ClusterMap.Server member = Objects.requireNonNull(topology.server(roster.get(turn)));
-            return env.connect(member.name(), member.address(), ClusterMap.ROSTER);
+            dialled = member.name();
+            return isFenced(dialled, topology)
+                    ? dialNext(topology)
+                    : env.connect(member.name(), member.address(), ClusterMap.ROSTER);
         }
         ClusterMap.Server other = servers.get(Math.floorMod(round + server.hashCode(), servers.size()));
+        dialled = other.name();
         return env.connect(other.name(), other.address(), Link.SUPERVISOR);
+    }
+
+    /** After a failover no server of the other site can lead. Waiting for each would make this one seem down for many seconds. */
+    private boolean isFenced(String other, Topology topology) {
+        String alone = env.eras().failovers().history().alone();
+        return !alone.isEmpty()
+                && topology.sites().at(alone, List.of(server, other)).equals(List.of(server));
     }
 
     void heard(Link from, RosterFrame.Pulse pulse, Topology topology) {

@@ -71,7 +71,7 @@ public final class Watchdog {
                 those(DialCheck::failedLately),
                 those(DialCheck::prompt),
                 Map.copyOf(stuckElsewhere),
- beatsWithoutCaller < ENTERED_BEATS);
+                beatsWithoutCaller < ENTERED_BEATS);
         unanswered.keySet().retainAll(groups);
         stalled.retainAll(groups);
         for (int group : groups) {

@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where members may move, when their moves end, and what the roster remembers of them. */
 class MemberMovesTest {
@@ -95,6 +97,27 @@ class MemberMovesTest {
     }
 
     @Test
+    void norByOneThatLacksTheDiskForTheirBacklog() {
+        var backlog = new RosterFrame.Backlog(9_000 * MIB, Map.of(groups().getLast(), 5_000 * MIB));
+        leader.map()
+                .servers()
+                .forEach(server ->
+                        leader.memories.put(server.name(), new RosterFrame.Memory(1_000 * MIB, Map.of(), backlog)));
+        addSpare("small", 1_000);
+        leader.memories.put(
+                "small", new RosterFrame.Memory(1_000 * MIB, Map.of(), new RosterFrame.Backlog(4_000 * MIB, Map.of())));
+        leader.pass(1);
+
+        assertThat(leader.ask(new RosterRequest.RemoveServer("server-1", "small")))
+                .isInstanceOfSatisfying(
+                        ServerAnswer.Refused.class,
+                        refusal -> assertThat(refusal.detail()).contains("small has no disk for"));
+        lag("server-1", 30);
+        assertThat(leader.map().groups().getLast().runsOn("small")).isFalse();
+        assertThat(groupsOn("small")).isPositive();
+    }
+
+    @Test
     void aDeadServerOfAFullClusterCanBeReplacedByItsEqual() {
         eachGroupHolds(100, 99L * groups().size());
         addSpare("equal", 99L * groups().size());
@@ -112,6 +135,48 @@ class MemberMovesTest {
         lag("server-1", 30);
 
         assertThat(groupsOn("small")).isEqualTo(2);
+    }
+
+    /** Gives the groups that are on their way there. */
+    private long moveWeakMembersTo(String spare) {
+        addSpare(spare, 1_000);
+        for (int second = 0; second < 30 && groupsOn(spare) == 0; second++) {
+            groups().forEach(group -> leader.lags("server-1", group));
+            leader.pass(1);
+        }
+        assertThat(groupsOn(spare)).isPositive();
+        return groupsOn(spare);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMoveIsCalledOffIfItsNewcomerStaysDeadOrWithoutItsDisk(boolean dies) {
+        long moving = moveWeakMembersTo("spare");
+        if (dies) {
+            leader.down("spare");
+        } else {
+            leader.fullDisks.add("spare");
+        }
+
+        leader.pass(20);
+        assertThat(leader.map().groups())
+                .filteredOn(group -> group.joining().contains("spare"))
+                .hasSize((int) moving);
+        leader.pass(20);
+        assertThat(leader.map().groups()).allMatch(group -> group.members().contains("server-1"));
+        settle();
+        assertThat(groupsOn("spare")).isZero();
+    }
+
+    @Test
+    void noGroupGoesBackToAServerThatIsBeingRemoved() {
+        addSpare("spare", 1_000);
+        leader.ask(new RosterRequest.RemoveServer("server-1", "spare"));
+        leader.down("spare");
+
+        leader.pass(60);
+
+        assertThat(leader.map().groups()).noneMatch(group -> group.members().contains("server-1"));
     }
 
     @Test

@@ -124,6 +124,11 @@ public final class SpillFolder implements Closeable {
         quotaBytes = room / COPIES;
     }
 
+    /** As {@link SpillDisk#quotaBytes}. */
+    public long quotaBytes() {
+        return quotaBytes;
+    }
+
     /** For a member that starts. Those that hold mail share the cache equally. */
     public Share share(int group, boolean holdsMail) {
         Share share = new Share(group, holdsMail);
@@ -154,6 +159,7 @@ public final class SpillFolder implements Closeable {
         private final int group;
         private final boolean holdsMail;
         private final Set<SegmentFile> files = ConcurrentHashMap.newKeySet();
+        private final AtomicLong ownBytes = new AtomicLong();
 
         private Share(int group, boolean holdsMail) {
             this.group = group;
@@ -189,7 +195,13 @@ public final class SpillFolder implements Closeable {
             return keptBytes.get();
         }
 
+        /** This member's part of {@link #usedBytes}. */
+        public long ownBytes() {
+            return ownBytes.get();
+        }
+
         private void grew(long bytes) {
+            ownBytes.addAndGet(bytes);
             usedBytes.addAndGet(bytes);
             keptBytes.addAndGet(holdsMail ? 0 : bytes);
         }

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.server;
 
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.SpillFolder;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Members' data in a server's data folder. */
 final class FileDisks implements MemberDisks {
@@ -31,6 +33,14 @@ final class FileDisks implements MemberDisks {
         SpillFolder.Share share = spill.share(group, holdsMail);
         shares.put(group, share);
         return share;
+    }
+
+    @Override
+    public RosterFrame.Backlog backlog() {
+        Map<Integer, Long> spilled = new TreeMap<>();
+        shares.forEach((group, share) -> spilled.put(group, share.ownBytes()));
+        spilled.values().removeIf(bytes -> bytes == 0);
+        return new RosterFrame.Backlog(spill.quotaBytes(), spilled);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.server;
 
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.Set;
 
 /** Where a server's members keep their data. Called on the supervisor's thread. */
@@ -10,6 +11,10 @@ public interface MemberDisks {
 
     /** For a member that starts. Those that hold mail share the cache. */
     SpillDisk spill(int group, boolean holdsMail);
+
+    default RosterFrame.Backlog backlog() {
+        return RosterFrame.Backlog.UNBOUNDED;
+    }
 
     /** Frees what that member spilled. */
     void stopped(int group);

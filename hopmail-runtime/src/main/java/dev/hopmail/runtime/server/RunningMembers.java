@@ -19,6 +19,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Roster;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.supervisor.Members;
 import dev.hopmail.runtime.disk.FileStorage;
@@ -137,6 +138,11 @@ public final class RunningMembers implements Members {
     @Override
     public MemoryBudget memory() {
         return memory;
+    }
+
+    @Override
+    public RosterFrame.Backlog backlog() {
+        return disks.backlog();
     }
 
     @Override

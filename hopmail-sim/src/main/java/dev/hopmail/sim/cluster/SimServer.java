@@ -23,6 +23,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.store.MemorySpill;
 import dev.hopmail.core.supervisor.Members;
 import dev.hopmail.core.supervisor.ServerSupervisor;
@@ -326,6 +327,14 @@ public final class SimServer {
         @Override
         public MemoryBudget memory() {
             return memory;
+        }
+
+        @Override
+        public RosterFrame.Backlog backlog() {
+            Map<Integer, Long> used = new TreeMap<>();
+            spilled.forEach((group, disk) -> used.put(group, disk.ownBytes()));
+            used.values().removeIf(bytes -> bytes == 0);
+            return new RosterFrame.Backlog(quotaBytes, used);
         }
 
         @Override

@@ -76,6 +76,18 @@ class LostFounderTest {
     }
 
     @Test
+    void aFounderWhoseDiskFailsIsReplacedToo() {
+        rig.network.tap((from, to, frame, _) ->
+                !(frame instanceof LogFrame && List.of(from, to).contains(added.machine())));
+        rig.network.forge((from, frame) -> frame instanceof RosterFrame.Watch watch && from.equals(added.machine())
+                ? new RosterFrame.Watch(watch.have(), watch.settled(), watch.formed(), watch.seen(), true)
+                : frame);
+
+        assertItServesHosts();
+        assertThat(group().members()).doesNotContain(ADDED);
+    }
+
+    @Test
     void aReplacedFounderWithAnOldMapIsNotElected() {
         Runnable passPolls = rig.drop(LogFrame.Poll.class::isInstance);
         rig.until(() -> added.members().containsKey(depot));

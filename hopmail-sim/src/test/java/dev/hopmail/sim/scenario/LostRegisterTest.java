@@ -57,7 +57,8 @@ class LostRegisterTest extends HeldGrid {
 
         assertThatThrownBy(() -> change(new RosterRequest.RemoveHosts(List.of("host-2"))))
                 .hasMessageContaining("which devices host-2 has");
-        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(RosterState.revocationOfHost("host-2"))));
+        grid.await(
+                grid.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(RosterState.revocationOfHost("host-2"))));
         assertThat(holds()).anyMatch(status -> status.hold().scope().equals(HoldScope.ofHost("host-2")));
     }
 

@@ -2,11 +2,9 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.group.Member;
-import java.util.Objects;
-import java.util.ArrayList;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterFrame;
@@ -14,7 +12,9 @@ import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Two founders are lost with a log that nobody has heard of. They are removed, and return before that has revoked them. */
@@ -66,7 +66,9 @@ class ReturningFoundersTest {
         assertThat(depot().founders()).isEqualTo(depot().members());
         assertThat(rig.cluster.topology().map().revokedServers()).isEmpty();
         rig.runSeconds(5);
-        Member<?> leader = Objects.requireNonNull(rig.leaderOf(depot().id()).members().get(depot().id())).member();
+        Member<?> leader = Objects.requireNonNull(
+                        rig.leaderOf(depot().id()).members().get(depot().id()))
+                .member();
         long term = leader.term();
 
         rig.network.tap((_, to, frame, _) -> !(frame instanceof RosterFrame && lost.contains(to)));

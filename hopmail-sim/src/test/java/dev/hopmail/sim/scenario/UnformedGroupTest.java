@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.SimMachine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,10 +33,53 @@ class UnformedGroupTest {
         return mend;
     }
 
+    private SimMachine machine(String server) {
+        return rig.cluster.machines().stream()
+                .filter(machine -> machine.name().equals(server))
+                .findAny()
+                .orElseThrow();
+    }
+
+    @Test
+    void aFounderThatRunsIsNotTakenFromIt() {
+        var _ = addDistrict();
+        List<String> founders = depot().founders();
+
+        assertThatThrownBy(() -> rig.await(
+                        rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(founders.getFirst(), ""))))
+                .hasMessageContaining("has not formed yet");
+        assertThat(depot().founders()).isEqualTo(founders);
+    }
+
+    @Test
+    void oneThatFormsLateMovesWithItsLogAndOutlastsAPowerCut() {
+        Runnable mend = addDistrict();
+        List<String> founders = depot().founders();
+        String founder = founders.getFirst();
+        // It forms while the order waits, and its founders have yet to hear of the change.
+        Runnable passMaps = rig.drop(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        var removal = rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(founder, ""));
+        rig.runSeconds(2);
+        mend.run();
+        rig.leaderOf(depot().id());
+        rig.await(removal);
+        Network.Tap holdUpHeir = (_, to, frame, _) -> !(frame instanceof LogFrame) || founders.contains(to.name());
+        rig.network.tap(holdUpHeir);
+        passMaps.run();
+        rig.runSeconds(2);
+        rig.cluster.servers().forEach(server -> server.machine().cutPower());
+        rig.network.untap(holdUpHeir);
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+
+        rig.until(() -> rig.cluster.topology().server(founder) == null);
+        assertThat(rig.leaderOf(depot().id()).machine().name()).isNotEqualTo(founder);
+    }
+
     @Test
     void itIsNotMovedButGivenOtherFounders() {
         Runnable mend = addDistrict();
         String founder = depot().members().getFirst();
+        machine(founder).kill();
 
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(founder, "")));
         rig.until(() -> !depot().runsOn(founder));

@@ -7,12 +7,14 @@ import dev.hopmail.core.roster.protocol.RosterFrame.Memory;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Whether a server has the memory for another group. A group counts in full on each server from the start of its move. */
+/** Whether a server has the memory and the disk for another group. A group counts in full on each server from the start of its move. */
 public final class Rooms {
     /** The best first. */
     public enum Fit {
@@ -21,6 +23,19 @@ public final class Rooms {
         TIGHT,
         NONE
     }
+
+    /** {@code refusal} takes the server, the group, and the MiB that are needed and allowed. */
+    private record Resource(ToLongFunction<Memory> budget, Function<Memory, Map<Integer, Long>> held, String refusal) {}
+
+    private static final List<Resource> RESOURCES = List.of(
+            new Resource(
+                    Memory::budget,
+                    Memory::held,
+                    "%s has no memory for %s: it would hold %d MiB, and its budget is %d MiB. Add a server, or give it a larger heap"),
+            new Resource(
+                    report -> report.backlog().quota(),
+                    report -> report.backlog().spilled(),
+                    "%s has no disk for the backlog of %s: it would keep %d MiB, and its quota is %d MiB. Add a server, or give it more disk"));
 
     private final RosterState state;
     private final Function<String, Optional<Memory>> reports;
@@ -33,43 +48,59 @@ public final class Rooms {
 
     /** How that group would fit that server, if those others moved too. */
     public Fit fit(String server, Group group, List<Group> moves) {
+        return RESOURCES.stream()
+                .map(resource -> fit(resource, server, group, moves))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private Fit fit(Resource resource, String server, Group group, List<Group> moves) {
         Group now = state.topology().group(group.id());
-        Optional<Memory> memory = reports.apply(server);
-        if (now == null || now.runsOn(server) || memory.isEmpty() || size(now) == 0) {
+        Optional<Long> reported = budget(resource, server);
+        if (now == null || now.runsOn(server) || reported.isEmpty() || size(resource, now) == 0) {
             return Fit.AMPLE;
         }
-        long budget = memory.get().budget();
-        long need = need(server, now, moves);
+        long budget = reported.get();
+        long need = need(resource, server, now, moves);
         boolean borne = now.members().stream()
                 .filter(member -> !now.joining().contains(member))
-                .anyMatch(member -> reports.apply(member)
-                        .filter(other -> other.budget() <= budget && need(member, now, List.of()) >= need)
+                .anyMatch(member -> budget(resource, member)
+                        .filter(other -> other <= budget && need(resource, member, now, List.of()) >= need)
                         .isPresent());
         return borne || need <= budget / 4 * 3 ? Fit.AMPLE : need <= budget ? Fit.TIGHT : Fit.NONE;
     }
 
     /** Refuses those moves, unless each newcomer has at least that much room. */
     public void require(List<Group> moves, Fit least) {
+        RESOURCES.forEach(resource -> require(resource, moves, least));
+    }
+
+    private void require(Resource resource, List<Group> moves, Fit least) {
         // The refusal names the largest.
         for (Group next : moves.stream()
-                .sorted(Comparator.comparingLong(this::size).reversed())
+                .sorted(Comparator.<Group>comparingLong(group -> size(resource, group))
+                        .reversed())
                 .toList()) {
             for (String server : next.joining()) {
-                if (fit(server, next, moves).compareTo(least) > 0) {
+                if (fit(resource, server, next, moves).compareTo(least) > 0) {
                     throw new HopmailException(
                             Problem.CONFLICT,
-                            "%s has no memory for %s: it would hold %d MiB, and its budget is %d MiB. Add a server, or give it a larger heap"
+                            resource.refusal()
                                     .formatted(
                                             server,
                                             next.label(),
-                                            need(server, next, moves) >> 20,
-                                            reports.apply(server).orElseThrow().budget() >> 20));
+                                            need(resource, server, next, moves) >> 20,
+                                            budget(resource, server).orElseThrow() >> 20));
                 }
             }
         }
     }
 
-    private long need(String server, Group added, List<Group> moves) {
+    private Optional<Long> budget(Resource resource, String server) {
+        return reports.apply(server).map(resource.budget()::applyAsLong);
+    }
+
+    private long need(Resource resource, String server, Group added, List<Group> moves) {
         return Stream.concat(
                         Stream.of(added),
                         Stream.concat(state.map().groups().stream(), moves.stream())
@@ -78,14 +109,14 @@ public final class Rooms {
                 .distinct()
                 .map(state.topology()::group)
                 .filter(Objects::nonNull)
-                .mapToLong(this::size)
+                .mapToLong(group -> size(resource, group))
                 .sum();
     }
 
-    private long size(Group group) {
+    private long size(Resource resource, Group group) {
         return Stream.concat(group.members().stream(), group.leaving().stream())
                 .flatMap(member -> reports.apply(member).stream())
-                .mapToLong(memory -> memory.held().getOrDefault(group.id(), 0L))
+                .mapToLong(report -> resource.held().apply(report).getOrDefault(group.id(), 0L))
                 .max()
                 .orElse(0);
     }

@@ -47,7 +47,17 @@ public sealed interface RosterFrame extends Frame {
 
     /** A server's budget of heap, and what its member of each group holds of that. */
     @Since(9)
-    record Memory(long budget, Map<Integer, Long> held) {}
+    record Memory(long budget, Map<Integer, Long> held, Backlog backlog) {
+        public Memory(long budget, Map<Integer, Long> held) {
+            this(budget, held, Backlog.UNBOUNDED);
+        }
+    }
+
+    /** A server's quota of disk, and what each of its members that has spilled anything uses of that. */
+    @Since(9)
+    record Backlog(long quota, Map<Integer, Long> spilled) {
+        public static final Backlog UNBOUNDED = new Backlog(Long.MAX_VALUE, Map.of());
+    }
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.
