@@ -23,7 +23,7 @@ public final class BlackBox {
     private static final int SLOT_BYTES = 1 << 10;
     public static final int BYTES = 2 * SLOTS * SLOT_BYTES;
 
-    private static final int UNNOTED = -1;
+    static final int UNNOTED = -1;
     /** An outside sender's name has an {@code @} before it. */
     private static final int MOST_CHARS = Limits.NAME_CHARS + 1;
 
@@ -31,6 +31,7 @@ public final class BlackBox {
     private static final int IN_USE = 0;
     private static final int KIND = 1;
     private static final int SINGLED_OUT = 2;
+    private static final int SHARE = 3;
     private static final int BOOT = 8;
     private static final int SEQ = 16;
     private static final int CANARY = 24;
@@ -69,6 +70,7 @@ public final class BlackBox {
         if (at != UNNOTED) {
             memory.put(at + KIND, (byte) input.kind().ordinal())
                     .put(at + SINGLED_OUT, (byte) (singledOut ? 1 : 0))
+                    .put(at + SHARE, (byte) 0)
                     .putLong(at + SEQ, input.seq())
                     .putLong(at + CANARY, canary);
             putText(at + KEY, input.key());
@@ -84,6 +86,13 @@ public final class BlackBox {
             publish(at, boot, micros, agent);
         }
         return at;
+    }
+
+    /** For a handler that has begun and not ended. */
+    void note(int at, Crash.Share share) {
+        if (at != UNNOTED) {
+            memory.put(at + SHARE, (byte) share.ordinal());
+        }
     }
 
     void ended(int at) {
@@ -158,9 +167,15 @@ public final class BlackBox {
                                     at != null && saved.get(at + SINGLED_OUT) == 1,
                                     attempt,
                                     othersAttempt,
-                                    at == null ? 0 : saved.getLong(at + CANARY)));
+                                    at == null ? 0 : saved.getLong(at + CANARY),
+                                    at == null ? Crash.Share.UNMEASURED : share(saved, at)));
                 })
                 .toList();
+    }
+
+    private static Crash.Share share(ByteBuffer saved, int at) {
+        Crash.Share[] shares = Crash.Share.values();
+        return shares[Math.floorMod(saved.get(at + SHARE), shares.length)];
     }
 
     private static Input input(ByteBuffer saved, int at) {

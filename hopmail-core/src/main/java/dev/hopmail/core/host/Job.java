@@ -7,6 +7,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
@@ -77,6 +78,9 @@ final class Job implements Handlers.Task {
     /** Whether it runs alone among the {@link Suspects}. */
     boolean alone;
 
+    /** Whether it does so to have its {@link TimeShares} measured. */
+    boolean apart;
+
     /** Whether its turns keep the means to be undone. */
     final boolean undoable;
 
@@ -94,6 +98,9 @@ final class Job implements Handlers.Task {
     private @Nullable Step lastSeen;
     private long seenAt;
     private long withoutCoreThen;
+    // Guarded by this job, and used only if it runs apart.
+    private Crash.Share share = Crash.Share.UNMEASURED;
+    private int notedAt = BlackBox.UNNOTED;
 
     Job(Guest guest, Steps steps, HostContext context, Listener listener) {
         this.guest = guest;
@@ -177,6 +184,9 @@ final class Job implements Handlers.Task {
                         step.input(),
                         alone,
                         context.choice().blamed());
+        if (apart) {
+            noteShareAt(noted);
+        }
         try {
             try {
                 turn.run(instance());
@@ -194,6 +204,9 @@ final class Job implements Handlers.Task {
             mishap = mishap(turn, step, thrown);
             return;
         } finally {
+            if (apart) {
+                noteShareAt(BlackBox.UNNOTED);
+            }
             context.box().ended(noted);
             context.code().leave();
         }
@@ -209,6 +222,16 @@ final class Job implements Handlers.Task {
         if (next != null && !guest.careful()) {
             steps.addFirst(Step.fire(guest.attachment, next));
         }
+    }
+
+    synchronized void noteShare(Crash.Share now) {
+        share = now;
+        context.box().note(notedAt, share);
+    }
+
+    private synchronized void noteShareAt(int at) {
+        notedAt = at;
+        noteShare(share);
     }
 
     private Runnable mishap(LiveTurn turn, Step step, Throwable thrown) {

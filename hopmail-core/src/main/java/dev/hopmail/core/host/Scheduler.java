@@ -58,6 +58,7 @@ final class Scheduler implements Job.Listener {
     private final RunningJobs jobs = new RunningJobs();
     private final TurnRoom turnRoom;
     private final Suspects suspects;
+    private final TimeShares shares;
     private final Reruns reruns;
     // What this burst has brought. Most of it runs at once, and never enters an inbox.
     private Steps mail = new Steps();
@@ -80,6 +81,7 @@ final class Scheduler implements Job.Listener {
         this.handlers = handlers;
         this.turnRoom = context.room();
         this.suspects = new Suspects(this::announce, turnRoom::release, host::crashIsNews);
+        this.shares = new TimeShares(context.env());
         this.codeWaits = new CodeWaits(host::fetchesCode);
         this.guests = guests;
         this.host = host;
@@ -336,6 +338,9 @@ final class Scheduler implements Job.Listener {
         if (job != null && !jobs.contains(job)) {
             job.guest.caution = go.caution();
             begin(job);
+            if (job.apart) {
+                shares.begins(job);
+            }
             job.startApart(handlers);
         }
     }
@@ -466,6 +471,9 @@ final class Scheduler implements Job.Listener {
     }
 
     private void end(Job job) {
+        if (job.apart && jobs.contains(job)) {
+            shares.ended(job);
+        }
         jobs.remove(job);
         suspects.end(job);
     }

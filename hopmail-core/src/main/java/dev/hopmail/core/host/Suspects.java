@@ -49,12 +49,12 @@ final class Suspects {
     private void proceed() {
         for (Job job = waiting.peek(); job != null; job = waiting.peek()) {
             if (!job.guest.dropped) {
-                if (!announced.isEmpty()
-                        && (alone || job.guest.caution == Caution.ALONE || crashedLately.getAsBoolean())) {
+                job.alone = job.guest.caution == Caution.ALONE;
+                job.apart = job.guest.caution == Caution.APART;
+                if (!announced.isEmpty() && (alone || job.alone || job.apart || crashedLately.getAsBoolean())) {
                     return;
                 }
-                alone = job.guest.caution == Caution.ALONE;
-                job.alone = alone;
+                alone = job.alone || job.apart;
                 announced.put(job.guest.attachment, job);
                 announce.accept(job);
             } else {

@@ -38,6 +38,9 @@ public enum Feature {
     /** The questions of earlier turns do not count toward an agent's timers. */
     UNCOUNTED_QUESTIONS(9),
 
+    /** Hosts' deaths also count against an agent that is never their only suspect, and against a command. */
+    SHARED_BLAME(9),
+
     /** Sign-on's settings say since when they hold, and no older session counts. */
     DATED_SIGN_ON(9),
 

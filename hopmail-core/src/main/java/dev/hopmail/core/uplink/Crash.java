@@ -1,5 +1,6 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.core.codec.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,25 @@ public record Crash(
         boolean singledOut,
         boolean attempt,
         boolean othersAttempt,
-        long canary) {
+        long canary,
+        @Since(9) Share share) {
     public static final int LEVEL = 7;
 
+    /** How much of its host's time the turns of an agent had taken, while it ran under {@link Caution#APART}. */
+    public enum Share {
+        UNMEASURED,
+        /** A crash with another cause could well have come in one. */
+        LARGE,
+        SMALL
+    }
+
+    /** Whether it is evidence against the agent's handlers. */
+    public boolean pointsAtHandler() {
+        return share == Share.UNMEASURED ? onlyHandler() : input != null && share == Share.SMALL && !othersHandler;
+    }
+
     /** Whether its handler was running, and nothing for another agent. */
-    public boolean onlyHandler() {
+    private boolean onlyHandler() {
         return input != null && !othersHandler && !othersAttempt;
     }
 }

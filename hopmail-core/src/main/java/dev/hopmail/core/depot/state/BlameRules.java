@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.Input;
@@ -9,6 +10,8 @@ import java.util.List;
 
 /** Which deaths of hosts count against an agent, and what clears it. */
 final class BlameRules {
+    private static final long SAME_LOSS_MICROS = 1_000_000;
+
     private BlameRules() {}
 
     /** Before its copy is fenced, and before it is given a new arrival. */
@@ -17,9 +20,10 @@ final class BlameRules {
             agent.health = agent.health.afterHostLossCountingAnyInput();
             return;
         }
+        countInStreaks(agent);
         Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
         if (suspicion == null) {
-            lostWhileIdle(agent);
+            lostWhileIdle(rules, agent);
             return;
         }
         if (rules.follows(OldRule.LOSSES_PAUSE)) {
@@ -33,7 +37,7 @@ final class BlameRules {
         Deaths deaths = agent.health.deaths();
         if (deaths.caution() != Caution.NONE && agent.health.starting() == null) {
             // It would have announced any turn, so none was running.
-            lostWhileIdle(agent);
+            lostWhileIdle(rules, agent);
             return;
         }
         boolean afresh = !deaths.implicated() && suspicion.hasAnotherCause(agent.health);
@@ -52,11 +56,48 @@ final class BlameRules {
         }
     }
 
-    /** Its hosts are lost without its help. */
-    private static void lostWhileIdle(Resident agent) {
-        if (agent.health.deaths().relapses() > 0) {
-            agent.health = agent.health.with(agent.health.deaths().withoutRelapses());
+    private static void countInStreaks(Resident agent) {
+        if (agent.effects.size() == 0) {
+            return;
         }
+        for (Effects.Pending effect : agent.effects.heads()) {
+            Holders.Streak streak = effect.attempts().holders().streak();
+            if (streak != null) {
+                agent.effects.replace(with(effect, streak.afterHostLoss()));
+            }
+        }
+    }
+
+    private static Effects.Pending with(Effects.Pending effect, Holders.Streak streak) {
+        Effects.Attempts attempts = effect.attempts();
+        return effect.with(effect.released(), attempts.with(attempts.holders().with(streak)));
+    }
+
+    /** Its hosts are lost without its help. That clears it, unless another may be a killer too, and end the host while this one waits. */
+    private static void lostWhileIdle(Rules rules, Resident agent) {
+        Deaths deaths = agent.health.deaths();
+        if (deaths.mayBeExcused() && Feature.SHARED_BLAME.existsAt(rules.format) && anotherSuspectRan(rules, agent)) {
+            agent.health = agent.health.with(deaths.afterExcusedLoss());
+        } else if (deaths.relapses() > 0 || deaths.isKeptApart()) {
+            agent.health = agent.health.with(deaths.withoutRelapses().withoutSharedCrashes());
+        }
+    }
+
+    /** The other's record of the same loss may come before or after. */
+    private static boolean anotherSuspectRan(Rules rules, Resident agent) {
+        for (Resident other : rules.state.totals.directory.unusual()) {
+            Health health = other.health;
+            Suspicion last = health.suspicion();
+            boolean justCounted =
+                    health.deaths().relapses() > 0 && last != null && rules.micros - last.micros() < SAME_LOSS_MICROS;
+            if (!other.equals(agent)
+                    && other.host.equals(agent.host)
+                    && health.restMicros() > 0
+                    && (health.starting() != null || justCounted)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static void endRest(Rules rules, DepotRecord.EndRest end) {
@@ -78,10 +119,14 @@ final class BlameRules {
         }
         Input input = crash.input() == null ? null : asSaved(agent, crash.input());
         boolean struck = input != null && crash.singledOut() && agent.has(input);
-        Deaths deaths = agent.health.deaths().keeping(agent::has).after(crash, struck ? input : null, rules.micros);
+        Caution before = agent.health.caution();
+        Deaths deaths = agent.health
+                .deaths()
+                .keeping(agent::has)
+                .after(crash, struck ? input : null, rules.micros, Feature.SHARED_BLAME.existsAt(rules.format));
         agent.health = agent.health.with(deaths);
         if (input != null && !agent.health.isPaused()) {
-            if ((struck && deaths.inputsEndHosts(crash)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
+            if ((struck && deaths.inputsEndHosts(crash)) || (crash.pointsAtHandler() && deaths.handlersEndHosts())) {
                 agent.health = agent.health
                         .afterEndingHost(input, "its host died again and again, of a halt, a crash or a full heap")
                         .blaming(crash.canary());
@@ -97,6 +142,9 @@ final class BlameRules {
                             !effect.unknown() && effect.attempts().holders().mayEndHosts())
                     .findFirst()
                     .ifPresent(effect -> pauseFor(rules, agent, effect));
+        }
+        if (agent.attachment != 0 && before != Caution.APART && agent.health.caution() == Caution.APART) {
+            rules.reattach(agent);
         }
     }
 
@@ -118,12 +166,15 @@ final class BlameRules {
         if (!attempts.holders().mayEndHosts() || lost <= before.open().size()) {
             return effect;
         }
+        Holders.Streak streak = Holders.Streak.after(attempts.holders().streak(), attempts.made());
+        Effects.Pending counted = Feature.SHARED_BLAME.existsAt(rules.format) ? with(effect, streak) : effect;
         if (rules.follows(OldRule.LOSSES_PAUSE)
+                || streak.endsHosts()
                 || agent.health.deaths().at(rules.micros).attemptsEndHosts()) {
             pauseFor(rules, agent, effect);
-            return effect;
+            return counted;
         }
-        return effect.with(false, attempts.putOff(attempts.error(), rules.micros, Deaths.restMicros(lost)));
+        return counted.with(false, counted.attempts().putOff(attempts.error(), rules.micros, Deaths.restMicros(lost)));
     }
 
     private static void pauseFor(Rules rules, Resident agent, Effects.Pending effect) {

@@ -1,10 +1,12 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,17 @@ import org.jspecify.annotations.Nullable;
  * @param implicated its handler was running in a crash among them
  * @param handledMail since the last of them
  * @param crashes the latest, whatever has passed since
+ * @param excused losses since its last, each of which came in the announced turn of another suspect
  */
 public record Deaths(
-        int losses, int relapses, boolean resting, boolean implicated, boolean handledMail, List<Witnessed> crashes) {
-    static final Deaths NONE = new Deaths(0, 0, false, false, false, List.of());
+        int losses,
+        int relapses,
+        boolean resting,
+        boolean implicated,
+        boolean handledMail,
+        List<Witnessed> crashes,
+        @Since(9) int excused) {
+    static final Deaths NONE = new Deaths(0, 0, false, false, false, List.of(), 0);
 
     /** How many hosts an agent may end. */
     static final int MOST_HOSTS = 4;
@@ -35,6 +44,12 @@ public record Deaths(
     /** The rests before that many add up to ten minutes, and a turn lasts half a minute at most. */
     private static final int MOST_RELAPSES = 5;
 
+    /** A host that is lost more often than this in the longest of those rests could meet a turn each time by chance. */
+    private static final int MOST_EXCUSED = 8;
+
+    /** Running apart is slow, so it ends that long after the last crash. */
+    private static final long APART_MICROS = 600_000_000;
+
     private static final long CRASHES_KEPT_MICROS = 3_600_000_000L;
     private static final int CRASHES_KEPT = 2 * MOST_HOSTS;
 
@@ -46,6 +61,8 @@ public record Deaths(
     /**
      * A {@link Crash}, with when it was heard of. With {@link #NO_BOOT}, all before then that are yet to be heard of.
      *
+     * @param onlyHandler it {@linkplain Crash#pointsAtHandler points at the agent's handlers}
+     * @param shared its handler was running, beside other work or while it was kept apart from that
      * @param struck what its handler was running on, if it was singled out, until that has passed or is gone
      */
     public record Witnessed(
@@ -53,11 +70,20 @@ public record Deaths(
             long micros,
             boolean onlyHandler,
             boolean attempt,
-            @Nullable Input struck) {
+            @Nullable Input struck,
+            @Since(9) boolean shared) {
         private Witnessed keeping(Predicate<Input> waiting) {
             return struck == null || waiting.test(struck)
                     ? this
-                    : new Witnessed(boot, micros, onlyHandler, attempt, null);
+                    : new Witnessed(boot, micros, onlyHandler, attempt, null, shared);
+        }
+
+        private Witnessed notAgainstHandler() {
+            return new Witnessed(boot, micros, false, attempt, struck, shared);
+        }
+
+        private Witnessed unshared() {
+            return new Witnessed(boot, micros, onlyHandler, attempt, struck, false);
         }
     }
 
@@ -72,7 +98,15 @@ public record Deaths(
         if (relapses > 1 || (implicated && losses >= MOST_HOSTS - 1)) {
             return Caution.ALONE;
         }
+        if (isKeptApart()) {
+            return Caution.APART;
+        }
         return losses >= MOST_HOSTS - (handledMail ? 0 : 1) ? Caution.ANNOUNCED : Caution.NONE;
+    }
+
+    /** Whether crashes keep finding it at work beside others, so that only running them one at a time can tell them apart. */
+    boolean isKeptApart() {
+        return crashes.stream().filter(Witnessed::shared).count() >= MOST_HOSTS - 1;
     }
 
     public boolean knows(Crash crash) {
@@ -97,13 +131,31 @@ public record Deaths(
 
     /** Inputs that are no longer {@code waiting} are cleared. */
     Deaths keeping(Predicate<Input> waiting) {
+        return changing(crash -> crash.keeping(waiting));
+    }
+
+    private Deaths changing(UnaryOperator<Witnessed> change) {
         return new Deaths(
                 losses,
                 relapses,
                 resting,
                 implicated,
                 handledMail,
-                crashes.stream().map(crash -> crash.keeping(waiting)).toList());
+                crashes.stream().map(change).toList(),
+                excused);
+    }
+
+    /** Its host was lost while it did nothing, so those that it shared may have come in its turns by chance. */
+    Deaths withoutSharedCrashes() {
+        return changing(crash -> crash.shared() ? crash.notAgainstHandler() : crash);
+    }
+
+    boolean mayBeExcused() {
+        return relapses > 0 && excused < MOST_EXCUSED;
+    }
+
+    Deaths afterExcusedLoss() {
+        return new Deaths(losses, relapses, resting, implicated, handledMail, crashes, excused + 1);
     }
 
     boolean handlersEndHosts() {
@@ -120,7 +172,7 @@ public record Deaths(
     }
 
     Deaths withoutRelapses() {
-        return new Deaths(losses, 0, resting, implicated, handledMail, crashes);
+        return new Deaths(losses, 0, resting, implicated, handledMail, crashes, 0);
     }
 
     Deaths afterLoss() {
@@ -130,12 +182,16 @@ public record Deaths(
                 restMicros(losses + 1) > 0,
                 implicated,
                 false,
-                crashes);
+                crashes,
+                0);
     }
 
-    Deaths after(Crash crash, @Nullable Input struck, long micros) {
+    Deaths after(Crash crash, @Nullable Input struck, long micros, boolean mayShare) {
+        boolean shared = mayShare
+                && crash.input() != null
+                && (!crash.pointsAtHandler() || crash.share() != Crash.Share.UNMEASURED);
         return with(
-                new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt(), struck),
+                new Witnessed(crash.boot(), micros, crash.pointsAtHandler(), crash.attempt(), struck, shared),
                 crash.input() != null);
     }
 
@@ -143,7 +199,7 @@ public record Deaths(
     Deaths closedAt(long micros) {
         return crashes.isEmpty() && losses < MOST_HOSTS - 1
                 ? this
-                : with(new Witnessed(NO_BOOT, micros, false, false, null), false);
+                : with(new Witnessed(NO_BOOT, micros, false, false, null, false), false);
     }
 
     private Deaths with(Witnessed latest, boolean inHandler) {
@@ -155,26 +211,29 @@ public record Deaths(
                 implicated || inHandler,
                 handledMail,
                 Stream.concat(kept.stream().skip(Math.max(0, kept.size() + 1 - CRASHES_KEPT)), Stream.of(latest))
-                        .toList());
+                        .toList(),
+                excused);
     }
 
     Deaths rested() {
-        return new Deaths(losses, relapses, false, implicated, handledMail, crashes);
+        return new Deaths(losses, relapses, false, implicated, handledMail, crashes, excused);
     }
 
     Deaths afterMail() {
-        return new Deaths(losses, relapses, resting, implicated, losses > 0, crashes);
+        return new Deaths(losses, relapses, resting, implicated, losses > 0, crashes, excused);
     }
 
     Deaths afterHeadway() {
-        return new Deaths(0, 0, false, false, false, crashes);
+        return new Deaths(0, 0, false, false, false, crashes, 0);
     }
 
     /** Without its crashes, if the last is long ago. */
     Deaths at(long micros) {
-        return crashes.isEmpty() || micros - crashes.getLast().micros() < CRASHES_KEPT_MICROS
-                ? this
-                : new Deaths(losses, relapses, resting, implicated, handledMail, List.of());
+        long age = crashes.isEmpty() ? 0 : micros - crashes.getLast().micros();
+        if (age >= CRASHES_KEPT_MICROS) {
+            return new Deaths(losses, relapses, resting, implicated, handledMail, List.of(), excused);
+        }
+        return age >= APART_MICROS && isKeptApart() ? changing(Witnessed::unshared) : this;
     }
 
     /** An operator has dealt with it, so the crashes that are known no longer add up against its handlers. A rest that is cut short shows nothing. */
@@ -186,7 +245,8 @@ public record Deaths(
                 implicated,
                 handledMail,
                 crashes.stream()
-                        .map(old -> new Witnessed(old.boot(), old.micros(), false, old.attempt(), null))
-                        .toList());
+                        .map(old -> new Witnessed(old.boot(), old.micros(), false, old.attempt(), null, false))
+                        .toList(),
+                0);
     }
 }
