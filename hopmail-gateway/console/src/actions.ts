@@ -1,4 +1,4 @@
-import { describe, inDoubt } from "./api";
+import { describe, inDoubt, sentence } from "./api";
 import { type Child, display, el, openDialog } from "./dom";
 import type { Caller, Right } from "./model";
 import { may } from "./rights";
@@ -90,7 +90,7 @@ export function ask(action: Action): void {
 function explain(error: unknown): string {
   const words = describe(error);
   const said = words.includes("taken effect");
-  return inDoubt(error) && !said ? `${words} It may or may not have taken effect.` : words;
+  return inDoubt(error) && !said ? `${sentence(error)} It may or may not have taken effect.` : words;
 }
 
 function toast(text: string, failed = false): void {

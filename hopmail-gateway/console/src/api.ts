@@ -123,6 +123,11 @@ export function hasToken(): boolean {
   return Boolean(localStorage.getItem(TOKEN));
 }
 
+/** As {@link describe}, for words that another sentence follows. */
+export function sentence(error: unknown): string {
+  return describe(error).replace(/(?<![.!?])$/, ".");
+}
+
 export function describe(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }

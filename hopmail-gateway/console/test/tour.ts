@@ -805,6 +805,104 @@ async function fitsItsHeader(): Promise<void> {
   await page.setViewportSize({ width: 1440, height: 900 });
 }
 
+/** Serves one command that waits for approval, until `page.unrouteAll`. */
+async function awaitApproval(request: object): Promise<void> {
+  const usual = {
+    agent: "meter-01",
+    effect: "e",
+    host: "host-0",
+    device: "tie-4",
+    command: { kind: "Close", value: {} },
+  };
+  const waiting = {
+    ...usual,
+    deadline: new Date().toISOString(),
+    cause: "Restore",
+    approvers: [],
+    missing: 1,
+    ...request,
+  };
+  await page.route("**/v1/approvals", (route) =>
+    route.request().method() === "GET"
+      ? route.fulfill({ json: { requests: [waiting], complete: true } })
+      : route.fulfill({ status: 204 }),
+  );
+}
+
+async function explainsAnApproval(): Promise<void> {
+  await awaitApproval({ requester: "user:ana" });
+  await tab("approvals");
+  await button("Approve").click();
+  await see("user:ana asked for it", "dialog");
+  await dialog.getByRole("button", { name: "Cancel" }).click();
+
+  await awaitApproval({ requester: "", missing: 2 });
+  await page.reload();
+  await act("Approve");
+  await see("still needs 1 more", ".toast");
+
+  for (const own of [{ requester: "admin" }, { requester: "", approvers: ["user:Admin"] }]) {
+    await awaitApproval(own);
+    await page.reload();
+    assert.ok(await button("Approve").isDisabled());
+    assert.match((await button("Approve").getAttribute("title")) ?? "", /another person/);
+  }
+
+  await alter<{ effects: object[] }>("**/v1/agents/meter-01", (agent) => {
+    agent.effects = [{ id: "e", connector: "rtu", device: "tie-4", host: "", attempts: 0, lastError: "" }];
+  });
+  await openAgent("meter-01");
+  await see("waits for approval", card("Effects"));
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+async function showsARegionsStop(): Promise<void> {
+  await tab("holds");
+  const region = await page.evaluate(async () => {
+    const headers = { Authorization: `Bearer ${localStorage.getItem("hopmail-token")}` };
+    const { hosts }: HostPage = await (await fetch("/v1/hosts", { headers })).json();
+    return hosts[0]?.region ?? "";
+  });
+  await act("Add a hold", { Region: region, Reason: "a storm" }, "is in force");
+  await act("Add a hold", { Host: "nowhere", Reason: "a slip" }, "no hold was placed");
+  await tab("overview");
+  await see(`no command is sent in region ${region}`, card("Alerts"));
+  await releaseAllElsewhere();
+}
+
+async function wordsItsRefusals(): Promise<void> {
+  await openAgent("meter-01");
+  await act("Send", { Kind: "Note", Value: "{oops" }, /^The value is not valid JSON.* Nothing was sent\.$/);
+  await page.route("**/v1/agents/meter-01/move", (route) =>
+    route.fulfill({ status: 504, json: { detail: "too slow" } }),
+  );
+  await act("Move", { Host: "host-1" }, "too slow. It may or may not have taken effect.");
+  await alter<Caller>("**/v1/whoami", (caller) => {
+    caller.rights = caller.rights.filter((right) => right !== "send");
+  });
+  await page.reload();
+  assert.equal(await button("Send").getAttribute("title"), "Needs the right to send");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.reload();
+}
+
+async function keepsItsButtonsOnAPhone(): Promise<void> {
+  await tab("holds");
+  await act("Add a hold", { Device: "tie", Reason: "work on the overhead line" }, "is in force");
+  await awaitApproval({ requester: "user:ana" });
+  await page.setViewportSize({ width: 360, height: 740 });
+  for (const [name, label] of Object.entries({ holds: "Release", approvals: "Approve" })) {
+    await page.goto(`${new URL(link).origin}/#/${name}`);
+    await button(label).waitFor();
+    await shoot(`phone-${name}`);
+    const box = await button(label).boundingBox();
+    assert.ok(box && box.x + box.width <= 360, `${label} is out of sight`);
+  }
+  await page.setViewportSize({ width: 1440, height: 900 });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await releaseAllElsewhere();
+}
+
 async function showsARejectionAsFinal(): Promise<void> {
   await openAgent("meter-14");
   await act("Send", { Kind: "Negative" }, /^No reply will come: meter-14 rejected number 1: negative/);
@@ -900,6 +998,10 @@ try {
     showsWhatIsKeptAfterAGap,
     keepsAndForgivesSearches,
     fitsItsHeader,
+    explainsAnApproval,
+    showsARegionsStop,
+    wordsItsRefusals,
+    keepsItsButtonsOnAPhone,
     takesNoOtherSubjectForAnAgent,
     namesTheWayToEarlierHistory,
     namesTheTimeZone,

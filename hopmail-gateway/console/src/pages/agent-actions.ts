@@ -1,10 +1,9 @@
-import { type Action, actionButton, ask, field } from "../actions";
+import { type Action, actionButton, field } from "../actions";
 import { agentPath } from "../api";
 import { el } from "../dom";
 import type { Agent, Failure } from "../model";
 import { orderer } from "../orders";
 import type { Visit } from "../page";
-import { may } from "../rights";
 import { sending } from "./sending";
 
 interface Order {
@@ -69,9 +68,8 @@ export function agentButtons(visit: Visit, { name, phase }: Agent, failure: Fail
       button({ label: "Skip", verb: "skip", question, done: "Skipped", body: { id: failure.id }, danger: true }),
     );
   }
-  const onclick = () => ask(sending(visit, name));
   return [
-    el("button", { type: "button", disabled: !may(caller, "send"), onclick }, "Send"),
+    actionButton(caller, "send", "Send", () => sending(visit, name)),
     actionButton(caller, "operate", "Move", () => moving(name, feed.latest?.hosts.map((host) => host.name) ?? [])),
     ...pausing,
     button({

@@ -7,6 +7,7 @@ import type { Agent, AgentState, Diagnosis } from "../model";
 import type { Page } from "../page";
 import { valueView } from "../values";
 import { agentButtons } from "./agent-actions";
+import { awaitingApproval } from "./approvals";
 import { effectTable, failureView, outboxTable, skippedTable, timerTable } from "./diagnosis";
 
 /** A larger state is read only on request, since each read copies all of it. */
@@ -41,6 +42,7 @@ export const agentPage: Page = (visit) => {
     ),
   );
 
+  let unapproved: string[] = [];
   const complain = (error: unknown) => {
     problem.textContent = describe(error);
   };
@@ -60,7 +62,11 @@ export const agentPage: Page = (visit) => {
     fill(mailbox, ...mailboxTable(agent));
     failureCard.hidden = !diagnosis.failure;
     fill(failure, ...(diagnosis.failure ? failureView(name, diagnosis.failure) : []));
-    fill(effects, effectTable(visit, agent, diagnosis));
+    fill(effects, effectTable(visit, agent, diagnosis, unapproved));
+    // Not awaited, since a silent depot would hold up the rest.
+    void awaitingApproval(visit.caller, agent).then((ids) => {
+      unapproved = ids;
+    });
     fill(outbox, outboxTable(diagnosis));
     fill(timers, timerTable(diagnosis));
     fill(skipped, skippedTable(visit, name, diagnosis));

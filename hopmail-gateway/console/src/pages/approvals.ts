@@ -4,8 +4,9 @@ import { el, fill, table } from "../dom";
 import { repeat } from "../feed";
 import { clock } from "../format";
 import { agentLink } from "../links";
-import type { Caller, Message } from "../model";
+import type { Agent, Caller, Message } from "../model";
 import type { Page } from "../page";
+import { may } from "../rights";
 import { messageView } from "../values";
 
 interface ApprovalRequest {
@@ -15,6 +16,7 @@ interface ApprovalRequest {
   device: string;
   command: Message;
   deadline: string;
+  requester: string;
   cause: string;
   approvers: string[];
   missing: number;
@@ -44,15 +46,20 @@ export const approvalsPage: Page = ({ caller, signal }) => {
 
 function row(
   caller: Caller,
-  { agent, effect, host, device, command, deadline, cause, approvers, missing }: ApprovalRequest,
+  { agent, effect, host, device, command, deadline, requester, cause, approvers, missing }: ApprovalRequest,
 ) {
   const place = `${device} at ${host || "any host"}`;
   const approve = () => ({
-    question: `Approve this command of ${agent} for ${place}?`,
+    question: `Approve this command of ${agent} for ${place}? ${requester ? `${requester} asked for it.` : `It was recorded on ${cause}.`}`,
     fields: [messageView(command)],
     danger: true,
-    perform: () => call("POST", "/v1/approvals", { agent, effect }).then(() => "Approved"),
+    perform: () => call("POST", "/v1/approvals", { agent, effect }).then(() => done),
   });
+  const done = missing > 1 ? `Your approval is noted. The command still needs ${missing - 1} more.` : "Approved";
+  const own = [requester, ...approvers].some((name) => person(name) === person(caller.name));
+  const button = own
+    ? el("button", { type: "button", disabled: true, title: "It needs another person than you" }, "Approve")
+    : actionButton(caller, "approve", "Approve", approve, `${effect} ${missing}`);
   return [
     place,
     messageView(command, COMMAND_CHARS),
@@ -61,6 +68,22 @@ function row(
     clock(deadline),
     approvers.join(", "),
     String(missing),
-    actionButton(caller, "approve", "Approve", approve, effect),
+    button,
   ];
+}
+
+/** The cluster decides, and knows more spellings of one name. */
+function person(name: string): string {
+  return name.toLowerCase().replace(/^(user|client):/, "");
+}
+
+/** The ids of the agent's commands that wait for approval, as far as the caller may know. */
+export async function awaitingApproval(caller: Caller, { effects }: Agent): Promise<string[]> {
+  if (!may(caller, "approve") || effects.every((effect) => effect.attempts > 0)) {
+    return [];
+  }
+  return poll<{ requests: ApprovalRequest[] }>("/v1/approvals").then(
+    ({ requests }) => requests.map(({ effect }) => effect),
+    () => [],
+  );
 }

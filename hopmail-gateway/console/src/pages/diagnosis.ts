@@ -1,7 +1,7 @@
 import { agentPath, call, describe } from "../api";
 import { badge, type Child, display, el, table } from "../dom";
 import { bytes, clock, count } from "../format";
-import { agentLink } from "../links";
+import { agentLink, href } from "../links";
 import type { Agent, Diagnosis, Failure } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
@@ -36,9 +36,17 @@ export function failureView(agent: string, failure: Failure): Child[] {
   ];
 }
 
-export function effectTable(visit: Visit, { name, effects }: Agent, { commands }: Diagnosis): HTMLElement {
+export function effectTable(
+  visit: Visit,
+  { name, effects }: Agent,
+  { commands }: Diagnosis,
+  unapproved: string[],
+): HTMLElement {
   const rows = effects.map((effect) => {
     const command = commands.find((each) => each.effect === effect.id);
+    const waits = unapproved.includes(effect.id)
+      ? el("a", { href: href("approvals") }, "waits for approval")
+      : "pending";
     return [
       effect.id,
       `${effect.connector} / ${effect.device}${effect.host && ` on ${effect.host}`}`,
@@ -48,7 +56,7 @@ export function effectTable(visit: Visit, { name, effects }: Agent, { commands }
       el(
         "div",
         "buttons",
-        effect.unknown ? badge("unknown-effect", "unknown") : "pending",
+        effect.unknown ? badge("unknown-effect", "unknown") : waits,
         ...effectButtons(visit, name, effect),
       ),
     ];

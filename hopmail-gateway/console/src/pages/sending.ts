@@ -1,5 +1,5 @@
 import { type Action, field } from "../actions";
-import { ApiError, call, describe, inDoubt, poll } from "../api";
+import { ApiError, call, describe, inDoubt, poll, sentence } from "../api";
 import { el } from "../dom";
 import { clock } from "../format";
 import type { Message } from "../model";
@@ -102,6 +102,7 @@ export function sending({ caller }: Visit, agent: string): Action {
 
   const perform = async (closed: AbortSignal) => {
     const typed = { kind: kind.value.trim(), value: value.value };
+    requireJson(typed.value);
     const content = contentDigest(typed);
     const repeated = repeatedBy(content);
     const known = ofLane();
@@ -135,7 +136,7 @@ export function sending({ caller }: Visit, agent: string): Action {
         offer(send);
         throw error;
       }
-      throw new Error(`${describe(error)} ${ADVICE}`);
+      throw new Error(`${sentence(error)} ${ADVICE}`);
     }
   };
   return {
@@ -146,10 +147,18 @@ export function sending({ caller }: Visit, agent: string): Action {
   };
 }
 
+function requireJson(value: string): void {
+  try {
+    JSON.parse(value);
+  } catch {
+    throw new Error('The value is not valid JSON, such as {"volts": 230} or "text". Nothing was sent.');
+  }
+}
+
 /** A timeout's own words leave the lane's opening in doubt, which would read as doubt about the message. */
 function notSent(error: unknown): string {
   const late = error instanceof ApiError && error.code === "timeout";
-  return `${late ? "The cluster did not answer in time." : describe(error)} This message was not sent.`;
+  return `${late ? "The cluster did not answer in time." : sentence(error)} This message was not sent.`;
 }
 
 async function deliver(lane: Lane, send: Send, { kind, value }: Typed): Promise<Saved> {
@@ -206,7 +215,7 @@ async function deliverIn(
   }
   update(send.id, { number: next });
   return put(next, false).catch((error) => {
-    throw inDoubt(error) ? error : new Final(`${describe(error)} This message was not sent.`);
+    throw inDoubt(error) ? error : new Final(`${sentence(error)} This message was not sent.`);
   });
 }
 

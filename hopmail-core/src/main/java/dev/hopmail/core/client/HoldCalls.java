@@ -86,7 +86,7 @@ final class HoldCalls {
                 && topology.map().hosts().stream().noneMatch(host -> scope.coversHost(host.region(), host.name()))) {
             throw new HopmailException(
                     Problem.UNKNOWN_HOST,
-                    "nothing is held, since there is no host"
+                    "no hold was placed, since there is no host"
                             + (scope.host().isEmpty() ? "" : " named " + scope.host())
                             + (scope.region().isEmpty() ? "" : " in region " + scope.region()));
         }

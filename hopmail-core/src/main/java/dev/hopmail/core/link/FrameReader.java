@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Whatever is wrong with the bytes comes out as a {@link MalformedException}.
  */
 public final class FrameReader {
+    /** The first bytes of an HTTP answer, read as a length. */
+    private static final int HTTP = 0x48545450;
+
     private static final byte[] NO_BYTES = {};
     /** For the objects, records and tasks that even the smallest frame can lead to. */
     private static final int FRAME_WEIGHT = 256;
@@ -181,7 +184,10 @@ public final class FrameReader {
         int length = Wire.length(queue.array(), queue.start());
         if (length < 0 || length > mostBytes) {
             throw new MalformedException(
-                    "a frame of " + Integer.toUnsignedString(length) + " bytes is over the limit of " + mostBytes);
+                    length == HTTP
+                            ? "it speaks HTTP, so this is an HTTPS port; a server's own port is usually one lower"
+                            : "a frame of " + Integer.toUnsignedString(length) + " bytes is over the limit of "
+                                    + mostBytes);
         }
         if (queue.size() - Integer.BYTES < length) {
             return -1;

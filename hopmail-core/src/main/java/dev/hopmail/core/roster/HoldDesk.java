@@ -2,7 +2,6 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Hold;
-import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the roster's leader does about holds: it takes them from clients and depots, releases them, and tells the depots. */
@@ -150,12 +150,14 @@ final class HoldDesk {
                 .book
                 .active()
                 .on("")
-                .filter(hold -> hold.scope().equals(HoldScope.EVERYTHING))
-                .findFirst()
-                .ifPresent(stop -> alerts.add(new DepotStatus.Alert(
+                .filter(hold -> hold.scope().host().isEmpty())
+                .collect(Collectors.toMap(
+                        hold -> hold.scope().region(), hold -> hold, (first, _) -> first, TreeMap::new))
+                .forEach((region, stop) -> alerts.add(new DepotStatus.Alert(
                         "switching-stopped",
                         stop.id(),
-                        "no command is sent, because of " + stop.label() + ". See: hopmail hold list")));
+                        "no command is sent" + (region.isEmpty() ? "" : " in region " + region) + ", because of "
+                                + stop.label() + ". See: hopmail hold list")));
     }
 
     void tick(RosterState state) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -130,7 +131,7 @@ public final class BundleCode implements Code {
         Loaded chosen = bundle == active.version() ? active : Objects.requireNonNullElse(atHand(bundle), active);
         Class<? extends Agent> found = chosen.types().get(type);
         if (found == null) {
-            return builtIn.instantiate(type);
+            return instantiateBuiltIn(type, chosen);
         }
         // Its constructor and static fields may look for services too.
         Thread.currentThread().setContextClassLoader(found.getClassLoader());
@@ -141,6 +142,22 @@ public final class BundleCode implements Code {
             throw new IllegalStateException("cannot make a " + type + ": " + cause, cause);
         } finally {
             leave();
+        }
+    }
+
+    private Agent instantiateBuiltIn(String type, Loaded lacking) {
+        try {
+            return builtIn.instantiate(type);
+        } catch (IllegalArgumentException e) {
+            throw lacking.version() == 0
+                    ? e
+                    : new IllegalArgumentException(
+                            "version %d has no agent type '%s', only %s"
+                                    .formatted(
+                                            lacking.version(),
+                                            type,
+                                            new TreeSet<>(lacking.types().keySet())),
+                            e);
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Lane;
@@ -409,6 +410,27 @@ class TailsTest {
         Lane again = rig.await(rig.client.openLane("ops/lane", "a"));
         assertThat(Calling.problem(rig, rig.client.awaitReply(again, LETTERS + 1)))
                 .isEqualTo(Problem.TOO_OLD);
+    }
+
+    @Test
+    void eachOfALanesLastMessagesCanBeRepeatedWhileItLiesInATail() {
+        unblock = rig.block("a");
+        Lane lane = rig.await(rig.client.openLane("ops/lane", "a"));
+        IntConsumer post = number -> rig.await(rig.client.post(lane, number, Payload.of("letter " + number), null));
+        IntStream.rangeClosed(1, LETTERS).forEach(post);
+        int oldest = LETTERS - Limits.LANE_WINDOW + 1;
+
+        for (String host : List.of("host-3", "host-5")) {
+            rig.move("a", host);
+            assertThat(segments(held -> held.held().size())).isPositive();
+            IntStream.rangeClosed(oldest, LETTERS).forEach(post);
+        }
+        assertThat(Calling.problem(rig, rig.client.post(lane, oldest, Payload.of("another"), null)))
+                .isEqualTo(Problem.NUMBER_REUSED);
+        unblock.run();
+
+        assertThat(rig.awaitDiary("a", LETTERS)).hasSize(LETTERS).doesNotHaveDuplicates();
+        IntStream.rangeClosed(oldest, LETTERS).forEach(post);
     }
 
     @Test
