@@ -131,6 +131,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Figures before the flat message path](figures-before-flat.md) |
 | | [The fleet before 0.2.0, and beside it](fleet-0.2.0.md) |
 | **Checking** | [The simulator](simulator.md) |
+| | [Failures that other systems have had](others-failures.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |
 | | [Checking from outside, under overload](checking-overload.md) |
 | | [Checking reused memory and the new defaults](checking-reused-memory.md) |

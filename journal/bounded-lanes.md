@@ -35,7 +35,7 @@ commits each refusal.
 
 ## A million one-time senders
 
-One run of [`OneTimeSendersTest`](../docs/internals/testing.md#a-million-one-time-senders), recorded in commit `3ae0ce6`, on 8 shared cores of an AMD EPYC. Heaps are after a
+One run of [`OneTimeSendersTest`](others-failures.md#a-million-one-time-senders), recorded in commit `3ae0ce6`, on 8 shared cores of an AMD EPYC. Heaps are after a
 full collection.
 
 | Senders so far | The receiver's lanes | Agents in depots | A server's heap | A host's heap |

@@ -102,3 +102,44 @@ new.sparse 8.0k/s ms 9.34/34.5/50.6/70.7 cores 3.5+3.89+0.215 us 919 hostMiB 111
 new.Apart 20204 a second, us on servers 97.4, on hosts 97.7, disk 2228 B 2%
 new.Whole 15009 a second, us on servers 122.8, on hosts 454.2, disk 3397 B 2%
 ```
+
+## Other operations
+
+These come from builds of 0.5.0 on a busy machine, so take them as rough. Each names its commit, and is one run unless it lists more.
+
+### Backup and restore
+
+`experiments/backup` shared 32 cores with a cluster of 200,000 agents and its load (`2c466c9d`). A backup's pace under heavy load has changed since.
+
+| Load | Size | `backup` | `backup verify` |
+|---|---|---|---|
+| A tenth of `steady.toml` | 2.9 GB | 35 s | 20 s |
+| `chains.toml` | 1.5 GB | 15 s | 12 s |
+
+One backup after another raised the p99 of `chains.toml` from 15 to 19 ms. Restoring the agents of `steady.toml`, which are 1.5 GB, took 38 and 46 s on four cores. A log adds the time to replay it three times.
+
+### Feeds
+
+These are records a second from `experiments/feed-rates`. Three servers, two hosts and the reader shared three cores (`9b447e5d`).
+
+| Record | Emitted, and followed in Java | Catching up in Java | Catching up over HTTP, in Python |
+|---|---|---|---|
+| 100 bytes | 104,000 | 860,000 | 66,000 |
+| 16 KiB | 3,600 | 20,000 | 4,300 |
+
+### Sources and bridges
+
+Each row is how fast 900,000 records of about 100 bytes took effect at 1,000 agents. The cluster, the broker and the sender shared three cores (`83f8419d`).
+
+| Way in | Records a second |
+|---|---|
+| A Java `Sender`, with 20,000 sends under way | 24,000; 33,000 |
+| A Java [source](../docs/recipes/sources.md), likewise | 73,000; 84,000 |
+| [`hopmail bridge kafka`](../docs/recipes/kafka.md), from one partition | 36,000; 40,000 |
+| [`hopmail bridge mqtt`](../docs/recipes/mqtt.md), from Mosquitto 2.0.11 with QoS 1 | 29,000 |
+
+```sh
+mvn -Dquick test -pl hopmail-cli -am -Dtest=BridgeRates -Drecords=900000
+```
+
+Other files time [listings](agent-directory.md), [searches and broadcasts](broadcast.md#times), and [hops of 16 MiB agents](streamed-parcels.md#a-second-at-each-hop).

@@ -25,7 +25,7 @@ A lane could not help, since its numbers are consecutive for each agent and an o
 
 ## Rates
 
-[Performance](../docs/measurements/performance.md#sources-and-bridges) has them. Both bridges pass half of a pipelined `Sender`'s rate. Neither reaches a Java source's, since the broker shares their cores and each record's JSON is parsed again.
+[The figures of 0.5.0](figures-0.5.0.md#sources-and-bridges) have them. Both bridges pass half of a pipelined `Sender`'s rate. Neither reaches a Java source's, since the broker shares their cores and each record's JSON is parsed again.
 Plain mail runs none of this code. An agent has one more field, and one more byte in its image.
 
 ## Wrong guesses
