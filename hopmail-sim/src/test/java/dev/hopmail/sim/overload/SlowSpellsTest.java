@@ -90,18 +90,14 @@ final class SlowSpellsTest {
     }
 
     private Runnable turnSlow(SimMachine machine) {
-        switch (random.nextInt(3)) {
+        return switch (random.nextInt(3)) {
             case 0 -> {
                 machine.withhold(random.nextInt(25, 51));
-                return () -> machine.withhold(0);
+                yield () -> machine.withhold(0);
             }
-            case 1 -> {
-                return fleet.cluster.network().lengthen(machine, 40 * World.MILLI);
-            }
-            default -> {
-                return Objects.requireNonNull(machine.process()).starve(0.3);
-            }
-        }
+            case 1 -> fleet.cluster.network().lengthen(machine, 40 * World.MILLI);
+            default -> Objects.requireNonNull(machine.process()).starve(0.3);
+        };
     }
 
     private void runTo(int second) {
