@@ -7,6 +7,8 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -68,6 +70,10 @@ abstract class HeldGrid extends RestoredGrid {
 
     int depotOf(String host) {
         return grid.cluster.topology().host(host).depot();
+    }
+
+    DepotState stateOf(int depot) {
+        return ((Depot) grid.cluster.leader(depot).orElseThrow().service()).state();
     }
 
     /** A host of another district than host-1's. */

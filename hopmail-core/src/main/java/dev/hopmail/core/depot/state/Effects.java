@@ -172,6 +172,10 @@ public final class Effects {
             return new SteadyTime(from.run(), from.micros() + (act.deadlineMicros() - act.recordedMicros()));
         }
 
+        public boolean isCommandUnderWay() {
+            return released && !unknown && !act.read();
+        }
+
         boolean mayHaveActed() {
             return !act.read() && (released || uncertain());
         }

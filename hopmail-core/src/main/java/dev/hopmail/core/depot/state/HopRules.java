@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.parcel.Arriving;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
@@ -87,6 +88,13 @@ final class HopRules {
     private Parcel freeze(Resident agent, int target, int chain) {
         rules.events.freezing(agent);
         agent.chain = chain;
+        if (agent.effects.size() > 0 && Feature.ONE_VERDICT.existsAt(rules.format)) {
+            agent.effects
+                    .headStream()
+                    .filter(Effects.Pending::isCommandUnderWay)
+                    .forEach(effect -> state.unknownOutcomes.add(
+                            UnknownOutcomes.of(agent, effect).asAttempt(Math.max(1, effect.attempts().made())), rules.events));
+        }
         Parcel parcel = state.outbound.put(target, agent.frozenWithoutBacklog(), Backlog.of(agent));
         state.remove(agent);
         Location next = new Location(agent.host, target, agent.incarnation);

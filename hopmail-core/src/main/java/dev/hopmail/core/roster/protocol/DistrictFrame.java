@@ -17,7 +17,25 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DistrictFrame extends Frame {
     /** From a host's new depot to its old one. {@code heard} says that the host has a link to the new one's leader. */
     @Tag(190)
-    record Claim(String host, long version, boolean heard) implements DistrictFrame, Control {}
+    record Claim(String host, long version, boolean heard, @Since(9) @Nullable Taken taken)
+            implements DistrictFrame, Control {}
+
+    /**
+     * How far the new depot has the old one's unknown outcomes, as that depot's leader of that term numbers them.
+     *
+     * @param shared for those behind shared connectors, which need come only once for all hosts
+     * @param local for those at this host's devices
+     */
+    @Since(9)
+    record Taken(long term, long shared, long local) {
+        public static Taken none(long term) {
+            return new Taken(term, 0, 0);
+        }
+    }
+
+    /** The outcomes after {@code from} and up to {@code through}. Only the {@code last} page hands the host over. */
+    @Since(9)
+    record Page(Taken from, long through, boolean last) {}
 
     /** The answer while the host, or an agent of it, is held back. {@code queued} says that it only waits its turn. */
     @Tag(191)
@@ -30,6 +48,7 @@ public sealed interface DistrictFrame extends Frame {
      * @param holds those that cover the host, which the new depot commits before it serves it
      * @param unknown likewise, the unknown outcomes at its devices and behind shared connectors
      * @param attempts those under way at the host, of the agents that it still answers for. Null below level 9
+     * @param page which of the outcomes it has, or null for all
      */
     @Tag(192)
     record Ceded(
@@ -38,7 +57,8 @@ public sealed interface DistrictFrame extends Frame {
             boolean emptied,
             @Since(8) List<Hold> holds,
             @Since(8) List<UnknownOutcome> unknown,
-            @Since(9) @Nullable List<PollFrame.Attempt> attempts)
+            @Since(9) @Nullable List<PollFrame.Attempt> attempts,
+            @Since(9) @Nullable Page page)
             implements DistrictFrame, Control {}
 
     /** From the new depot to the roster: the move may end. */

@@ -3,7 +3,9 @@ package dev.hopmail.core.depot.leader.effect;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
@@ -19,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a device's turn for an attempt at a host that is moving here, until its agent has landed. The old depot names those
- * attempts each time it cedes the host, and no leader serves the host before it has heard that.
+ * Keeps a device's turn for an attempt whose agent is in another depot. Either that agent has left with it, or its host is
+ * moving here. The old depot names those attempts each time it cedes the host, and no leader serves the host before it has heard that.
  */
 public final class ArrivingHosts {
     /** {@code complete} is false if the old depot could not name them, and has agents left. */
@@ -36,43 +38,29 @@ public final class ArrivingHosts {
         this.state = state;
     }
 
-    /** Those that the host has been given for the agents of this depot, and for those in its parcels. */
-    public static List<PollFrame.Attempt> attemptsAt(String host, DepotState state) {
-        List<PollFrame.Attempt> attempts =
-                new ArrayList<>(inParcels(host, state).toList());
+
+
+
+
+    /** Those of this depot's agents, by the host that has been given them. The outcomes tell of agents that have left. */
+    public static Map<String, List<PollFrame.Attempt>> attemptsByHost(DepotState state) {
+        Map<String, List<PollFrame.Attempt>> attempts = new HashMap<>();
         for (Resident agent : state.totals.directory.unusual()) {
-            among(host, agent.name, agent.effects.headStream()).forEach(attempts::add);
+            agent.effects.headStream().filter(Effects.Pending::isCommandUnderWay).forEach(effect -> {
+                Holders.Holder holder = effect.attempts().holders().latest();
+                if (holder != null) {
+                    attempts.computeIfAbsent(holder.host(), _ -> new ArrayList<>())
+                            .add(new PollFrame.Attempt(agent.name, effect.act().host(), HoldScope.fold(effect.act().device())));
+                }
+            });
         }
         return attempts;
-    }
-
-    private static Stream<PollFrame.Attempt> inParcels(String host, DepotState state) {
-        return state.outbound.parcels().stream()
-                .flatMap(parcel -> parcel.cargo() instanceof AgentImage agent
-                        ? among(host, agent.name(), agent.effects().pending().stream())
-                        : Stream.empty());
-    }
-
-    private static Stream<PollFrame.Attempt> among(String host, String agent, Stream<Effects.Pending> effects) {
-        return effects.filter(effect ->
-                        effect.released() && !effect.unknown() && !effect.act().read() && isHeldBy(host, effect))
-                .map(effect -> new PollFrame.Attempt(
-                        agent, effect.act().host(), HoldScope.fold(effect.act().device())));
-    }
-
-    private static boolean isHeldBy(String host, Effects.Pending effect) {
-        Holders.Holder holder = effect.attempts().holders().latest();
-        return holder != null && holder.host().equals(host);
     }
 
     /** Takes the old depot's latest word, and says whether the agents of all attempts are here. */
     public boolean expect(DistrictFrame.Ceded ceded) {
         Map<DeviceLines.Device, List<String>> agents = new HashMap<>();
-        // If the host is coming back, the other depot knows nothing yet of the agents that are still on their way to
-        // it.
-        Stream.concat(
-                        Objects.requireNonNullElse(ceded.attempts(), List.<PollFrame.Attempt>of()).stream(),
-                        inParcels(ceded.host(), state))
+        Objects.requireNonNullElse(ceded.attempts(), List.<PollFrame.Attempt>of()).stream()
                 .filter(attempt -> state.agent(attempt.agent()) == null)
                 .forEach(attempt -> agents.computeIfAbsent(
                                 new DeviceLines.Device(attempt.host(), attempt.device()), _ -> new ArrayList<>())
@@ -86,11 +74,15 @@ public final class ArrivingHosts {
         return false;
     }
 
-    /** Who has an attempt at the command's device and has yet to land, or null. */
+    /** Who is elsewhere and has an attempt at the command's device, or null. */
     @Nullable
     String ahead(Resident agent, Effects.Pending effect) {
-        if (words.isEmpty() || effect.act().read()) {
+        if (effect.act().read()) {
             return null;
+        }
+        String departed = departedAhead(agent, effect);
+        if (departed != null || words.isEmpty()) {
+            return departed;
         }
         words.entrySet().removeIf(word -> isOver(word.getKey(), word.getValue()));
         Word own = words.get(agent.host);
@@ -103,6 +95,18 @@ public final class ArrivingHosts {
                 .filter(name -> state.agent(name) == null)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private @Nullable String departedAhead(Resident agent, Effects.Pending effect) {
+        return state.unknownOutcomes.isEmpty()
+                ? null
+                : state.unknownOutcomes
+                        .underWayAt(effect.act().device())
+                        .filter(attempt -> state.agent(attempt.agent()) == null
+                                && attempt.sharesDeviceWith(Binding.hostOf(agent, effect), effect.act().connector()))
+                        .map(UnknownOutcome::agent)
+                        .findFirst()
+                        .orElse(null);
     }
 
     private boolean isOver(String name, Word word) {

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * wait in its connector's queue, and be sent at the very moment when the first ends unknown.
  */
 final class DeviceLines {
-    // For the word of an attempt's outcome to come back from the depot to which its agent was rescued.
+    // Below level 9 nothing else keeps a device for the attempt of an agent that was rescued to another depot.
     private static final long DEPARTED_NANOS = 10_000_000_000L;
 
     /** Its name is folded, and its host is empty behind a shared connector. */

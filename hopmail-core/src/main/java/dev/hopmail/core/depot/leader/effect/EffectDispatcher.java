@@ -45,6 +45,8 @@ public final class EffectDispatcher implements Reviewer {
     private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     static final long AWAY_NANOS = 5_000_000_000L;
+    // An agent goes back only at a moment when no effect needs its present host, and it may never have one.
+    private static final long BUSY_NANOS = 10_000_000_000L;
 
     // Time for a release to commit and reach its device.
     private static final long LAST_CALL_MICROS = 2_000_000;
@@ -406,12 +408,20 @@ public final class EffectDispatcher implements Reviewer {
         if (progress.awayNanos == null) {
             progress.awayNanos = now;
         }
+        long awayNanos = now - progress.awayNanos;
         String obstacle = obstacles
-                .computeIfAbsent(host, _ -> Optional.ofNullable(wayBack.goBack(agent, host)))
+                .computeIfAbsent(host, _ -> Optional.ofNullable(goBack(agent, host, awayNanos)))
                 .orElse(null);
-        if (obstacle != null && now - progress.awayNanos >= AWAY_NANOS) {
+        if (obstacle != null && awayNanos >= AWAY_NANOS) {
             abandon(agent, effect, false, bound + ", which its agent cannot go back to: " + obstacle);
         }
+    }
+
+    private @Nullable String goBack(Resident agent, String host, long awayNanos) {
+        String obstacle = wayBack.goBack(agent, host);
+        return obstacle == null && awayNanos >= BUSY_NANOS && !Binding.callsBackTo(agent, host)
+                ? "it keeps having commands or reads to finish on " + agent.host
+                : obstacle;
     }
 
     /** An obstacle that an operator can see is reason enough, also at a locked device. */

@@ -129,7 +129,7 @@ final class HoldReports {
         return state.unknownOutcomes
                 .after("")
                 .filter(outcome ->
-                        state.agent(outcome.agent()) == null && covers(asked, outcome.host(), outcome.device()))
+                        !outcome.underWay() && state.agent(outcome.agent()) == null && covers(asked, outcome.host(), outcome.device()))
                 .map(outcome -> new HoldStatus.OpenAttempt(
                         outcome.agent(),
                         outcome.id(),

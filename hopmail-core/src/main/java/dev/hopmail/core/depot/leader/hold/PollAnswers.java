@@ -53,7 +53,7 @@ public final class PollAnswers {
         List<PollFrame.Attempt> attempts = new ArrayList<>();
         for (Resident agent : state.totals.directory.unusual()) {
             for (Effects.Pending effect : agent.effects.heads()) {
-                if (effect.released() && !effect.unknown() && !effect.act().read()) {
+                if (effect.isCommandUnderWay()) {
                     String host = Binding.hostOf(agent, effect);
                     String device = HoldScope.fold(effect.act().device());
                     if (!host.isEmpty() && folded.contains(device)) {
@@ -62,6 +62,11 @@ public final class PollAnswers {
                 }
             }
         }
+        folded.stream()
+                .sorted()
+                .flatMap(state.unknownOutcomes::underWayAt)
+                .filter(left -> !left.host().isEmpty() && state.agent(left.agent()) == null)
+                .forEach(left -> attempts.add(new PollFrame.Attempt(left.agent(), left.host(), HoldScope.fold(left.device()))));
         return attempts;
     }
 }

@@ -6,6 +6,7 @@ import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.UnknownOutcomes;
 import dev.hopmail.core.group.GroupContext;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class UnknownOutcomeWatch implements Reviewer {
     private static final int ROUND_TICKS = 100;
+    private static final int ATTEMPT_TICKS = 20;
     private static final int MOST_A_ROUND = 256;
 
     private final GroupContext<DepotRecord> context;
@@ -41,6 +43,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
     private final Set<String> located = new HashSet<>();
 
     private String lastVisited = "";
+    private String lastAttempt = "";
     private long mapVersion;
     private long ticks;
 
@@ -103,7 +106,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
 
     /** Also in each round, since no map tells of a device that is assigned after a time with no host. */
     private void locate(UnknownOutcome outcome) {
-        if (hostHasLostDevice(outcome)) {
+        if (!outcome.underWay() && hostHasLostDevice(outcome)) {
             unlocated.add(outcome);
         }
     }
@@ -135,7 +138,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
     }
 
     public void asked(Resident agent, Body.AskResolved question) {
-        if (!hasEnded(agent, question.number())) {
+        if (!hasEnded(agent, question.number(), question.attempt())) {
             return;
         } else if (question.depot() == context.group()) {
             forget(question.id());
@@ -145,8 +148,13 @@ public final class UnknownOutcomeWatch implements Reviewer {
     }
 
     /** Once true it stays true, so even a deposed leader may say it. */
-    private static boolean hasEnded(Resident agent, long effect) {
-        return agent.effects.recorded() >= effect && agent.effects.get(effect) == null;
+    private static boolean hasEnded(Resident agent, long number, int attempt) {
+        Effects.Pending effect = agent.effects.get(number);
+        if (effect == null) {
+            return agent.effects.recorded() >= number;
+        }
+        int made = effect.attempts().made();
+        return attempt != 0 && (made > attempt || (made == attempt && !effect.released()));
     }
 
     public void tick() {
@@ -156,6 +164,11 @@ public final class UnknownOutcomeWatch implements Reviewer {
             lastVisited = some.size() < MOST_A_ROUND ? "" : some.getLast().id();
             some.forEach(this::visit);
             located.removeIf(id -> known.get(id) == null);
+        }
+        if (ticks % ATTEMPT_TICKS == 0 && !known.isEmpty()) {
+            List<UnknownOutcome> some = known.underWayAfter(lastAttempt).limit(MOST_A_ROUND).toList();
+            lastAttempt = some.size() < MOST_A_ROUND ? "" : some.getLast().id();
+            some.forEach(this::visit);
         }
         if (mapVersion != context.topology().map().version()) {
             mapVersion = context.topology().map().version();
@@ -177,12 +190,12 @@ public final class UnknownOutcomeWatch implements Reviewer {
         Resident agent = state.agent(outcome.agent());
         if (agent == null) {
             locate(outcome);
-            router.send(outcome.agent(), new Body.AskResolved(context.group(), outcome.number(), outcome.id()));
-        } else if (hasEnded(agent, outcome.number())) {
+            router.send(outcome.agent(), new Body.AskResolved(context.group(), outcome.number(), outcome.id(), outcome.attempt()));
+        } else if (hasEnded(agent, outcome.number(), outcome.attempt())) {
             forget(outcome.id());
-        } else {
-            noted(outcome);
-        }
+        } else if (!outcome.underWay()) {
+ noted(outcome);
+ }
     }
 
     private Stream<Integer> otherDepots(UnknownOutcome outcome) {

@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.HashMap;
 import java.util.List;
@@ -29,14 +30,17 @@ public final class JoiningHosts {
     private static final class Joiner {
         final long version;
         final long since;
+        final int from;
         long repeatAt;
         long cededTick;
+        DistrictFrame.Taken taken = DistrictFrame.Taken.none(0);
         boolean heard;
         boolean finished;
         String waitsFor = "its old depot does not answer";
 
-        Joiner(long version, long since) {
-            this.version = version;
+        Joiner(ClusterMap.Host host, long since) {
+ this.version = host.moveVersion();
+ this.from = host.movingFrom();
             this.since = since;
         }
     }
@@ -47,6 +51,9 @@ public final class JoiningHosts {
     private final ArrivingHosts arriving;
     /** By host, its latest move to this district. */
     private final Map<String, Joiner> joiners = new HashMap<>();
+
+    /** By depot, the last answer that brought any further. */
+    private final Map<Integer, DistrictFrame.Taken> furthest = new HashMap<>();
 
     private long ticks;
 
@@ -71,7 +78,7 @@ public final class JoiningHosts {
         Joiner joiner = joiners.compute(
                 host.name(),
                 (_, old) ->
-                        old != null && old.version == host.moveVersion() ? old : new Joiner(host.moveVersion(), ticks));
+                        old != null && old.version == host.moveVersion() ? old : new Joiner(host, ticks));
         Uplinks.Uplink uplink = uplinks.of(host.name());
         boolean heard = uplink != null && uplink.isHeard();
         if (ticks < joiner.repeatAt && heard == joiner.heard) {
@@ -82,8 +89,33 @@ public final class JoiningHosts {
         if (joiner.finished) {
             context.tellRoster(new DistrictFrame.Moved(host.name(), joiner.version));
         } else {
-            context.send(host.movingFrom(), new DistrictFrame.Claim(host.name(), joiner.version, heard));
+            DistrictFrame.Taken taken = context.env().levels().has(Feature.BOUNDED_LISTS) ? taken(joiner) : null;
+            context.send(joiner.from, new DistrictFrame.Claim(host.name(), joiner.version, heard, taken));
         }
+    }
+
+    private DistrictFrame.Taken taken(Joiner joiner) {
+        DistrictFrame.Taken any = furthest.getOrDefault(joiner.from, joiner.taken);
+        return new DistrictFrame.Taken(any.term(), any.shared(), any.term() == joiner.taken.term() ? joiner.taken.local() : 0);
+    }
+
+    /** Says whether this leader now has all the outcomes. A page may answer an earlier leader, and so leave some out. */
+    private boolean take(Joiner joiner, DistrictFrame.Page page) {
+        DistrictFrame.Taken from = page.from();
+        DistrictFrame.Taken had = taken(joiner);
+        if (from.term() > had.term()) {
+            had = DistrictFrame.Taken.none(from.term());
+        }
+        if (from.term() < had.term() || from.shared() > had.shared() || from.local() > had.local()) {
+            return false;
+        }
+        joiner.taken = new DistrictFrame.Taken(
+                from.term(), Math.max(had.shared(), page.through()), Math.max(had.local(), page.through()));
+        furthest.put(joiner.from, joiner.taken);
+        if (!page.last()) {
+            joiner.repeatAt = ticks;
+        }
+        return page.last();
     }
 
     /** That group's last leader has taken this depot's claims with it. */
@@ -108,7 +140,8 @@ public final class JoiningHosts {
 
     public void ceded(DistrictFrame.Ceded answer) {
         Joiner joiner = joiners.get(answer.host());
-        if (joiner == null || joiner.version != answer.version()) {
+        DistrictFrame.Page page = answer.page();
+        if (joiner == null || joiner.version != answer.version() || (page != null && !take(joiner, page))) {
             return;
         }
         boolean allHere = arriving.expect(answer) && answer.emptied();

@@ -31,7 +31,7 @@ public final class LeavingHosts {
     // A host's agents stand still until they have landed, so hosts take turns.
     private static final int AGENTS_AT_ONCE = 256;
     private static final String QUEUED = "the agents of other hosts go first";
-    private static final int MANY_HOLDS = 32;
+    
     private static final int HANG_UP_TICKS = 300;
     // About four seconds of them.
     private static final int CUT_OFF_CLAIMS = 20;
@@ -73,7 +73,7 @@ public final class LeavingHosts {
     }
 
     private final GroupContext<DepotRecord> context;
-    private final DepotState state;
+    private final CededLists lists;
     private final Outbound outbound;
     private final Uplinks uplinks;
     private final HostSessions hosts;
@@ -93,7 +93,7 @@ public final class LeavingHosts {
             Departures departures,
             Shipper shipper) {
         this.context = context;
-        this.state = state;
+        this.lists = new CededLists(context, state);
         this.outbound = state.outbound;
         this.uplinks = uplinks;
         this.hosts = hosts;
@@ -287,23 +287,10 @@ public final class LeavingHosts {
                         parcel -> parcel.id().group() == target && parcel.id().number() <= last);
     }
 
+
     private void tellCeded(ClusterMap.Host host, Leaver leaver) {
-        // Each answer may have thousands of holds, and its claim will be repeated.
-        if (leaver.claim != null && (state.holds.book.active().size() < MANY_HOLDS || context.hasRoom(host.depot()))) {
-            context.send(
-                    host.depot(),
-                    new DistrictFrame.Ceded(
-                            host.name(),
-                            leaver.version,
-                            leaver.emptied,
-                            state.holds.book.active().at(host.region(), host.name()),
-                            state.unknownOutcomes
-                                    .after("")
-                                    .filter(outcome -> outcome.host().isEmpty() || outcome.isAt(host.name()))
-                                    .toList(),
-                            context.env().levels().has(Feature.ONE_VERDICT)
-                                    ? ArrivingHosts.attemptsAt(host.name(), state)
-                                    : null));
+        if (leaver.claim != null) {
+            lists.tell(host, leaver.claim, leaver.emptied);
         }
     }
 
