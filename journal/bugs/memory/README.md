@@ -104,3 +104,4 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [Waiting creations filled a client's heap](waiting-creations-end-client.md)
 - [Waiting posts took two thirds of a client's heap](waiting-posts-end-client.md)
 - [With memory short, agents that only passed mail on waited for ever](forwarders-held-for-ever.md)
+- [Moving idle hosts stalled a depot that had many unknown outcomes](moving-hosts-resends-every-unknown-outcome.md)

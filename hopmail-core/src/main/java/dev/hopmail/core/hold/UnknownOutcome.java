@@ -10,12 +10,19 @@ import java.util.stream.Stream;
  *
  * @param number among its agent's effects
  * @param host the one that it was bound to, or empty for a shared connector
-  * @param heirs the hosts to which the register has given its device since
+ * @param heirs the hosts to which the register has given its device since
  * @param attempt 0 for an outcome. Otherwise there is none yet: its agent has left a depot with this attempt under way, and
  *     other agents' commands wait there. Its id then begins with {@link #prefixOfAttempts}
  */
 public record UnknownOutcome(
-        String id, String agent, long number, String host, String connector, String device, List<String> heirs, @Since(9) int attempt) {
+        String id,
+        String agent,
+        long number,
+        String host,
+        String connector,
+        String device,
+        List<String> heirs,
+        @Since(9) int attempt) {
     public static String prefixOfAttempts(String id) {
         return id + ' ';
     }

@@ -151,5 +151,6 @@ public sealed interface Body {
     /** That depot keeps the addressee's command as unknown, and is to hear if it has been resolved, or if that attempt is over. */
     @Tag(30)
     @Since(8)
-    record AskResolved(int depot, long number, String id, @Since(9) int attempt) implements Body {}
+    record AskResolved(
+            int depot, long number, String id, @Since(9) int attempt) implements Body {}
 }

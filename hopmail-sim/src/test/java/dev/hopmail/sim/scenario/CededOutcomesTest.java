@@ -25,7 +25,8 @@ class CededOutcomesTest extends HeldGrid {
     @BeforeEach
     void loseManyAnswers() {
         var _ = drop(frame -> frame instanceof HoldFrame.Unknown || frame instanceof ParcelFrame.Piece);
-        var _ = drop(frame -> frame instanceof DistrictFrame.Ceded ceded && !pages.add(ceded.unknown().size()));
+        var _ = drop(frame -> frame instanceof DistrictFrame.Ceded ceded
+                && !pages.add(ceded.unknown().size()));
         grid.failure = new IllegalStateException("no answer");
         for (int batch = 0; batch < OUTCOMES; batch += 100) {
             int first = batch;
@@ -37,10 +38,7 @@ class CededOutcomesTest extends HeldGrid {
     }
 
     private long knownAt(int depot) {
-        return stateOf(depot)
-                .unknownOutcomes
-                .after("")
-                .count();
+        return stateOf(depot).unknownOutcomes.after("").count();
     }
 
     @Test

@@ -59,7 +59,9 @@ class DepartedAttemptsTest extends HeldGrid {
     }
 
     private long commandsTried() {
-        return grid.attempts.stream().filter(each -> each.device().equals("tie")).count();
+        return grid.attempts.stream()
+                .filter(each -> each.device().equals("tie"))
+                .count();
     }
 
     @Test

@@ -93,7 +93,9 @@ final class HopRules {
                     .headStream()
                     .filter(Effects.Pending::isCommandUnderWay)
                     .forEach(effect -> state.unknownOutcomes.add(
-                            UnknownOutcomes.of(agent, effect).asAttempt(Math.max(1, effect.attempts().made())), rules.events));
+                            UnknownOutcomes.of(agent, effect)
+                                    .asAttempt(Math.max(1, effect.attempts().made())),
+                            rules.events));
         }
         Parcel parcel = state.outbound.put(target, agent.frozenWithoutBacklog(), Backlog.of(agent));
         state.remove(agent);

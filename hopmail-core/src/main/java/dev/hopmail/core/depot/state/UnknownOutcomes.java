@@ -33,7 +33,8 @@ public final class UnknownOutcomes {
                 Binding.hostOf(agent, effect),
                 act.connector(),
                 act.device(),
-                List.of(), 0);
+                List.of(),
+                0);
     }
 
     public boolean isEmpty() {
@@ -101,7 +102,9 @@ public final class UnknownOutcomes {
                 underWay.put(outcome.id(), outcome);
             } else {
                 String prefix = UnknownOutcome.prefixOfAttempts(outcome.id());
-                List.copyOf(underWay.subMap(prefix, prefix + Character.MAX_VALUE).keySet()).forEach(this::remove);
+                List.copyOf(underWay.subMap(prefix, prefix + Character.MAX_VALUE)
+                                .keySet())
+                        .forEach(this::remove);
                 events.outcomeUnknown(outcome);
             }
         }
@@ -115,8 +118,8 @@ public final class UnknownOutcomes {
                     HoldScope.fold(outcome.device()),
                     (_, same) -> same.remove(id) != null && same.isEmpty() ? null : same);
             underWay.remove(id);
- byAddition.remove(additionOf.remove(id));
- footprint -= outcome.footprint();
+            byAddition.remove(additionOf.remove(id));
+            footprint -= outcome.footprint();
         }
         return outcome;
     }
@@ -124,9 +127,9 @@ public final class UnknownOutcomes {
     void clear() {
         byId.clear();
         byDevice.clear();
-underWay.clear();
-byAddition.clear();
-additionOf.clear();
+        underWay.clear();
+        byAddition.clear();
+        additionOf.clear();
         footprint = 0;
     }
 

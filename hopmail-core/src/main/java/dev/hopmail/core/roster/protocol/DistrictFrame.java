@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DistrictFrame extends Frame {
     /** From a host's new depot to its old one. {@code heard} says that the host has a link to the new one's leader. */
     @Tag(190)
-    record Claim(String host, long version, boolean heard, @Since(9) @Nullable Taken taken)
-            implements DistrictFrame, Control {}
+    record Claim(
+            String host,
+            long version,
+            boolean heard,
+            @Since(9) @Nullable Taken taken) implements DistrictFrame, Control {}
 
     /**
      * How far the new depot has the old one's unknown outcomes, as that depot's leader of that term numbers them.

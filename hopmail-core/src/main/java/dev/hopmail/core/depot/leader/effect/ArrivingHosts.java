@@ -2,22 +2,20 @@ package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.state.AgentImage;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.PollFrame;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,21 +36,23 @@ public final class ArrivingHosts {
         this.state = state;
     }
 
-
-
-
-
     /** Those of this depot's agents, by the host that has been given them. The outcomes tell of agents that have left. */
     public static Map<String, List<PollFrame.Attempt>> attemptsByHost(DepotState state) {
         Map<String, List<PollFrame.Attempt>> attempts = new HashMap<>();
         for (Resident agent : state.totals.directory.unusual()) {
-            agent.effects.headStream().filter(Effects.Pending::isCommandUnderWay).forEach(effect -> {
-                Holders.Holder holder = effect.attempts().holders().latest();
-                if (holder != null) {
-                    attempts.computeIfAbsent(holder.host(), _ -> new ArrayList<>())
-                            .add(new PollFrame.Attempt(agent.name, effect.act().host(), HoldScope.fold(effect.act().device())));
-                }
-            });
+            agent.effects
+                    .headStream()
+                    .filter(Effects.Pending::isCommandUnderWay)
+                    .forEach(effect -> {
+                        Holders.Holder holder = effect.attempts().holders().latest();
+                        if (holder != null) {
+                            attempts.computeIfAbsent(holder.host(), _ -> new ArrayList<>())
+                                    .add(new PollFrame.Attempt(
+                                            agent.name,
+                                            effect.act().host(),
+                                            HoldScope.fold(effect.act().device())));
+                        }
+                    });
         }
         return attempts;
     }
@@ -103,7 +103,9 @@ public final class ArrivingHosts {
                 : state.unknownOutcomes
                         .underWayAt(effect.act().device())
                         .filter(attempt -> state.agent(attempt.agent()) == null
-                                && attempt.sharesDeviceWith(Binding.hostOf(agent, effect), effect.act().connector()))
+                                && attempt.sharesDeviceWith(
+                                        Binding.hostOf(agent, effect),
+                                        effect.act().connector()))
                         .map(UnknownOutcome::agent)
                         .findFirst()
                         .orElse(null);

@@ -128,8 +128,9 @@ final class HoldReports {
     private List<HoldStatus.OpenAttempt> elsewhere(HoldSet asked) {
         return state.unknownOutcomes
                 .after("")
-                .filter(outcome ->
-                        !outcome.underWay() && state.agent(outcome.agent()) == null && covers(asked, outcome.host(), outcome.device()))
+                .filter(outcome -> !outcome.underWay()
+                        && state.agent(outcome.agent()) == null
+                        && covers(asked, outcome.host(), outcome.device()))
                 .map(outcome -> new HoldStatus.OpenAttempt(
                         outcome.agent(),
                         outcome.id(),

@@ -66,7 +66,8 @@ public final class PollAnswers {
                 .sorted()
                 .flatMap(state.unknownOutcomes::underWayAt)
                 .filter(left -> !left.host().isEmpty() && state.agent(left.agent()) == null)
-                .forEach(left -> attempts.add(new PollFrame.Attempt(left.agent(), left.host(), HoldScope.fold(left.device()))));
+                .forEach(left ->
+                        attempts.add(new PollFrame.Attempt(left.agent(), left.host(), HoldScope.fold(left.device()))));
         return attempts;
     }
 }

@@ -166,7 +166,8 @@ public final class UnknownOutcomeWatch implements Reviewer {
             located.removeIf(id -> known.get(id) == null);
         }
         if (ticks % ATTEMPT_TICKS == 0 && !known.isEmpty()) {
-            List<UnknownOutcome> some = known.underWayAfter(lastAttempt).limit(MOST_A_ROUND).toList();
+            List<UnknownOutcome> some =
+                    known.underWayAfter(lastAttempt).limit(MOST_A_ROUND).toList();
             lastAttempt = some.size() < MOST_A_ROUND ? "" : some.getLast().id();
             some.forEach(this::visit);
         }
@@ -190,12 +191,14 @@ public final class UnknownOutcomeWatch implements Reviewer {
         Resident agent = state.agent(outcome.agent());
         if (agent == null) {
             locate(outcome);
-            router.send(outcome.agent(), new Body.AskResolved(context.group(), outcome.number(), outcome.id(), outcome.attempt()));
+            router.send(
+                    outcome.agent(),
+                    new Body.AskResolved(context.group(), outcome.number(), outcome.id(), outcome.attempt()));
         } else if (hasEnded(agent, outcome.number(), outcome.attempt())) {
             forget(outcome.id());
         } else if (!outcome.underWay()) {
- noted(outcome);
- }
+            noted(outcome);
+        }
     }
 
     private Stream<Integer> otherDepots(UnknownOutcome outcome) {

@@ -48,7 +48,9 @@ final class CededLists {
                 state.unknownOutcomes.addedAfter(Math.min(from.shared(), from.local()))) {
             UnknownOutcome outcome = each.getValue();
             long number = each.getKey();
-            if (outcome.host().isEmpty() ? number > from.shared() : number > from.local() && outcome.isAt(host.name())) {
+            if (outcome.host().isEmpty()
+                    ? number > from.shared()
+                    : number > from.local() && outcome.isAt(host.name())) {
                 page.add(outcome);
             }
             if (taken != null && page.size() == PAGE_OUTCOMES) {

@@ -39,8 +39,8 @@ public final class JoiningHosts {
         String waitsFor = "its old depot does not answer";
 
         Joiner(ClusterMap.Host host, long since) {
- this.version = host.moveVersion();
- this.from = host.movingFrom();
+            this.version = host.moveVersion();
+            this.from = host.movingFrom();
             this.since = since;
         }
     }
@@ -77,8 +77,7 @@ public final class JoiningHosts {
     private void pursue(ClusterMap.Host host) {
         Joiner joiner = joiners.compute(
                 host.name(),
-                (_, old) ->
-                        old != null && old.version == host.moveVersion() ? old : new Joiner(host, ticks));
+                (_, old) -> old != null && old.version == host.moveVersion() ? old : new Joiner(host, ticks));
         Uplinks.Uplink uplink = uplinks.of(host.name());
         boolean heard = uplink != null && uplink.isHeard();
         if (ticks < joiner.repeatAt && heard == joiner.heard) {
@@ -96,7 +95,8 @@ public final class JoiningHosts {
 
     private DistrictFrame.Taken taken(Joiner joiner) {
         DistrictFrame.Taken any = furthest.getOrDefault(joiner.from, joiner.taken);
-        return new DistrictFrame.Taken(any.term(), any.shared(), any.term() == joiner.taken.term() ? joiner.taken.local() : 0);
+        return new DistrictFrame.Taken(
+                any.term(), any.shared(), any.term() == joiner.taken.term() ? joiner.taken.local() : 0);
     }
 
     /** Says whether this leader now has all the outcomes. A page may answer an earlier leader, and so leave some out. */

@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.leader.effect.ArrivingHosts;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -11,7 +10,6 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
@@ -31,7 +29,7 @@ public final class LeavingHosts {
     // A host's agents stand still until they have landed, so hosts take turns.
     private static final int AGENTS_AT_ONCE = 256;
     private static final String QUEUED = "the agents of other hosts go first";
-    
+
     private static final int HANG_UP_TICKS = 300;
     // About four seconds of them.
     private static final int CUT_OFF_CLAIMS = 20;
@@ -286,7 +284,6 @@ public final class LeavingHosts {
                 .noneMatch(
                         parcel -> parcel.id().group() == target && parcel.id().number() <= last);
     }
-
 
     private void tellCeded(ClusterMap.Host host, Leaver leaver) {
         if (leaver.claim != null) {
