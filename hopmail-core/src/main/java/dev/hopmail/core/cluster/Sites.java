@@ -74,6 +74,11 @@ public final class Sites {
                 : members;
     }
 
+    /** Whether those members of a group are placed as in the layout, for one who has no map. */
+    public static boolean areTwo(List<Server> members) {
+        return among(members).suffice();
+    }
+
     private static Sites among(List<Server> servers) {
         boolean oneRegion = servers.stream().map(Server::region).distinct().count() == 1;
         return new Sites(oneRegion ? Server::site : Server::region, servers);

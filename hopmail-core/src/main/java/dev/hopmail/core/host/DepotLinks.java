@@ -72,6 +72,7 @@ final class DepotLinks {
 
     private final Env env;
     private final GapOffer gapOffer;
+    private final PledgeLinks pledgeLinks;
     private final List<String> seeds;
     private final Seen seen;
     private final Code code;
@@ -124,6 +125,7 @@ final class DepotLinks {
         this.env = env;
         this.clock = new DepotClock(env, () -> env.execute(this::askForTime));
         this.gapOffer = new GapOffer(env.nanos());
+        this.pledgeLinks = new PledgeLinks(env);
         this.seeds = seeds;
         this.seen = seen;
         this.code = code;
@@ -351,6 +353,7 @@ final class DepotLinks {
         if (request == codeRequests) {
             codePending = false;
             hasCode = true;
+            pledgeLinks.closeAll();
             matchLines();
             onCodeReady.run();
         }
@@ -471,6 +474,7 @@ final class DepotLinks {
     }
 
     void closed(Link link) {
+        pledgeLinks.closed(link);
         if (link.equals(seed)) {
             seed = null;
         }
@@ -518,6 +522,9 @@ final class DepotLinks {
     void beat(long timersHeldMicros, boolean busy, boolean idle) {
         lastHeldMicros = timersHeldMicros;
         unlistedRestBeats = Math.max(0, unlistedRestBeats - 1);
+        if (district != null && !hasCode) {
+            pledgeLinks.beat(district, seen.of(era(), district.depot()));
+        }
         turnBackIfUnserved();
         borrowClocksIfUnchecked();
         boolean wantsTime = clock.wantsTime(metered);

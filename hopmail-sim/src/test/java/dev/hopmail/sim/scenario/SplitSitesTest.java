@@ -28,6 +28,7 @@ import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,6 +147,23 @@ class SplitSitesTest {
         });
 
         assertThatThrownBy(() -> sites.failOverTo(WEST)).hasMessageContaining("have sided with " + EAST);
+    }
+
+    @Test
+    void hostsThatStillWaitForTheirCodePledgeThemselves() {
+        sites.lose(WEST, SiteLoss.Kind.POWER_CUT);
+        var code = new CompletableFuture<Boolean>();
+        rig.cluster.hosts().forEach(host -> {
+            host.machine().cutPower();
+            host.holdCodeUntil(code);
+            rig.cluster.restart(host.machine());
+        });
+        rig.runSeconds(20);
+
+        assertThat(goesOn(EAST)).isTrue();
+
+        code.complete(true);
+        rig.until(() -> rig.cluster.hosts().stream().allMatch(SimHost::ready));
     }
 
     @Test
