@@ -27,6 +27,7 @@ public final class Topology {
 
     /** Null until any thread has asked. */
     private volatile @Nullable Map<String, List<CreationGrant>> grantsBySender;
+    private volatile @Nullable Set<String> grantedSources;
 
     /** By depot, a version from which on nothing has changed that all of its hosts are told. */
     private final Map<Integer, Long> unchangedSince;
@@ -158,6 +159,16 @@ public final class Topology {
             footprint = all;
         }
         return footprint;
+    }
+
+    /** Whether a grant names that very source. */
+    public boolean isGranted(String source) {
+        Set<String> known = grantedSources;
+        if (known == null) {
+            known = map.grants().stream().map(CreationGrant::source).collect(Collectors.toSet());
+            grantedSources = known;
+        }
+        return known.contains(source);
     }
 
     /** Each event of a device asks, and a fleet may have thousands of grants. */

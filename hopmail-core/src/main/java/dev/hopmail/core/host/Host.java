@@ -122,7 +122,7 @@ public final class Host implements Node {
         depotLinks.onDistrict(interlock::heard);
         this.performer =
                 new Performer(context, endedBoots, confirmations, commandLeases, interlock, readings, this::send);
-        this.inlets = new Inlets(env, name, connectors, spool, depotLinks.clock()::micros, context.salt());
+        this.inlets = new Inlets(env, name, connectors, spool, depotLinks.clock(), this::inSession, context.salt());
         depotLinks.reportDevices(inlets::eventsLost, inlets::unreachable, inlets::backlogs);
         this.description = new Description(env, fleet, this::inSession, inlets::spoolLife);
     }

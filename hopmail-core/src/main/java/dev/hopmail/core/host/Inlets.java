@@ -35,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +78,7 @@ final class Inlets {
     private boolean ended;
     private volatile boolean stopping;
 
-    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk, LongSupplier clock, long boot) {
+    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk, DepotClock clock, BooleanSupplier inSession, long boot) {
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
@@ -92,7 +92,17 @@ final class Inlets {
 
             @Override
             public long micros() {
-                return clock.getAsLong();
+                return clock.micros();
+            }
+
+            @Override
+            public boolean hasCheckedClock() {
+                return clock.settled();
+            }
+
+            @Override
+            public boolean inSession() {
+                return inSession.getAsBoolean();
             }
 
             @Override

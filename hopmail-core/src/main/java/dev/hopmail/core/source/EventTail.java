@@ -34,9 +34,11 @@ public record EventTail(
         long untimedMicros,
         boolean untimedByStandby,
         long untimedCount,
-        List<Reporter> reporters) {
+        List<Reporter> reporters,
+        RecentChanges changes,
+        Refusals refusals) {
     public static final EventTail NONE =
-            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, 0, 0, "", 0, false, 0, List.of());
+            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, 0, 0, "", 0, false, 0, List.of(), RecentChanges.NONE, Refusals.NONE);
 
     private static final int OBJECT_BYTES = 160;
 
@@ -56,6 +58,7 @@ public record EventTail(
      * @param strayed whether it has brought a new event since it last repeated one or reached the end
      * @param micros the time of its last event
      * @param takenMicros when it took that
+     * @param earliestMicros its spool keeps its order, so it has taken none of its next events before then
      * @param heardMicros when that came, by its depot's clock
      * @param inheritedMicros the latest time of any event that its spool may not know, since another has brought it
      * @param lostTick the start of the last tick in which it has lost its place, or -1
@@ -76,6 +79,7 @@ public record EventTail(
             boolean strayed,
             long micros,
             long takenMicros,
+            long earliestMicros,
             long heardMicros,
             long inheritedMicros,
             long lostTick,
@@ -83,8 +87,7 @@ public record EventTail(
             long holeMicros) {}
 
     long bytes() {
-        long bytes =
-                OBJECT_BYTES + 3L * untimedHost.length() + (long) Long.BYTES * (entries.length + 4L * chunks.size());
+        long bytes = 2 * OBJECT_BYTES + 3L * untimedHost.length() + (long) Long.BYTES * (entries.length + changes.pairs().length + 4L * chunks.size());
         for (Reporter reporter : reporters) {
             bytes += OBJECT_BYTES + 3L * (reporter.host.length() + reporter.boot.length());
         }

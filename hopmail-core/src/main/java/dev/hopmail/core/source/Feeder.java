@@ -14,10 +14,11 @@ import java.util.stream.Stream;
  * @param beside the hosts that have fed it too, and whose turn has ended with no gap
  * @param takenMicros when a spool took the last event that the agent got
  * @param inherited that event came from an earlier host
+ * @param rewired the highest of that host's {@link Declaration#rewired}
  */
 @Since(9)
-public record Feeder(String host, boolean standby, List<String> beside, long takenMicros, boolean inherited) {
-    public static final Feeder NONE = new Feeder("", false, List.of(), 0, false);
+public record Feeder(String host, boolean standby, List<String> beside, long takenMicros, boolean inherited, long rewired) {
+    public static final Feeder NONE = new Feeder("", false, List.of(), 0, false, 0);
 
     /** Hosts keep their time close to the servers'. */
     private static final long SKEW_MICROS = 1_000_000;
@@ -27,14 +28,19 @@ public record Feeder(String host, boolean standby, List<String> beside, long tak
         return !host.isEmpty() && !host.equals(next) && !standby && !itsStandby;
     }
 
+    /** Whether the device has been away from its host, with another that may have brought nothing of what it took. */
+    public boolean returnsTo(String next, long itsRewired) {
+        return host.equals(next) && itsRewired > rewired;
+    }
+
     /** From the first record that the host brings. */
-    public Feeder fedBy(String next, boolean itsStandby) {
+    public Feeder fedBy(String next, boolean itsStandby, long itsRewired) {
         if (host.equals(next) && standby == itsStandby) {
-            return this;
+            return new Feeder(host, standby, beside, takenMicros, inherited, Math.max(rewired, itsRewired));
         }
         List<String> rest = new ArrayList<>(handsOverTo(next, itsStandby) ? beside : hosts());
         rest.remove(next);
-        return new Feeder(next, itsStandby, List.copyOf(rest), takenMicros, !standby && !itsStandby);
+        return new Feeder(next, itsStandby, List.copyOf(rest), takenMicros, !standby && !itsStandby, itsRewired);
     }
 
     /** Those of whose removal the agent must hear. */
@@ -51,16 +57,16 @@ public record Feeder(String host, boolean standby, List<String> beside, long tak
 
     /** A spool keeps its order, so none of its later events can have been overtaken. */
     public Feeder delivered(long micros) {
-        return new Feeder(host, standby, beside, micros, false);
+        return new Feeder(host, standby, beside, micros, false, rewired);
     }
 
     public Feeder removed(String gone) {
         List<String> rest = beside.stream().filter(each -> !each.equals(gone)).toList();
-        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, inherited);
+        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, inherited, rewired);
     }
 
     long bytes() {
-        return 64
+        return 72
                 + 3L * host.length()
                 + beside.stream().mapToLong(each -> 48 + 3L * each.length()).sum();
     }

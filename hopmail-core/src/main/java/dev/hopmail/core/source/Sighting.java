@@ -7,9 +7,15 @@ import dev.hopmail.core.codec.Since;
  *
  * @param digest of the device's time and the content, or 0 if it has no such time
  * @param takenMicros when the spool took it, by its host's clock
+ * @param aheadMicros how far the device's time is ahead of that, or behind
+ * @param change its {@link Change}, if its device may report it twice
+ * @param opens whether it is the first that its connection has brought for this agent
+ * @param checked whether servers' clocks bear {@code takenMicros} out. They may not if the host was cut off
  */
 @Since(9)
-public record Sighting(long digest, long takenMicros, Sort sort) {
+public record Sighting(long digest, long takenMicros, Sort sort, long aheadMicros, long change, boolean opens, boolean checked) {
+    public static final Sighting OF_REFUSAL = new Sighting(0, 0, Sort.REFUSAL, 0, Change.NONE, false, false);
+
     /** The order is part of the wire format. */
     @Since(9)
     public enum Sort {
@@ -24,7 +30,22 @@ public record Sighting(long digest, long takenMicros, Sort sort) {
         /** It has no time, and may have waited at its device for any length of time. */
         UNTIMED_LAGGING,
         /** It has a time, and came where repeats come. */
-        TIMED_AT_START
+        TIMED_AT_START,
+        /** No event, but the gap for some that the spool could not keep. */
+        REFUSAL
+    }
+
+    /** The device's time, if it gave one. */
+    long micros() {
+        return takenMicros + aheadMicros;
+    }
+
+    /** It was taken no earlier. An unchecked clock may have been ahead, so it counts only as far as the device's agrees. */
+    public long earliestMicros() {
+        if (checked) {
+            return takenMicros;
+        }
+        return untimed() || sort == Sort.PLAIN ? 0 : Math.min(takenMicros, micros());
     }
 
     boolean untimed() {

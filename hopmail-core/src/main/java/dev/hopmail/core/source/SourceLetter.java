@@ -29,7 +29,7 @@ public record SourceLetter(
         this(position, micros, digest, payload, traceparent, passesOne, null);
     }
 
-    private static final int SIGHTING_BYTES = 24;
+    private static final int SIGHTING_BYTES = 48;
     private static final int OVERHEAD_BYTES = 100;
 
     public SourceLetter passingOne() {

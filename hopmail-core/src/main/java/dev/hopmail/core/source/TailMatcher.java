@@ -18,7 +18,7 @@ public final class TailMatcher {
 
     public enum Verdict {
         NEW,
-        /** Its host's last gap came before another's events, and what it stands for may follow those. */
+        /** Another host may hold events from just before it. Or its host's last gap came too early for what it stands for. */
         NEW_AFTER_GAP,
         /** It is a repeat, or the last gap stands for it too. */
         LEFT_OUT,
@@ -76,7 +76,10 @@ public final class TailMatcher {
     private boolean strayed;
     private long micros;
     private long takenMicros;
+    private long earliestMicros;
     private long heardMicros;
+    private RecentChanges changes;
+    private Refusals refusals;
     private long inheritedMicros;
     private long lostTick = NOWHERE;
     private long holeAt = NOWHERE;
@@ -100,6 +103,8 @@ public final class TailMatcher {
         untimedMicros = tail.untimedMicros();
         untimedByStandby = tail.untimedByStandby();
         untimedCount = tail.untimedCount();
+        changes = tail.changes();
+        refusals = tail.refusals();
         others = new ArrayList<>(tail.reporters());
         Reporter before = others.stream()
                 .filter(reporter -> reporter.host().equals(host))
@@ -112,6 +117,7 @@ public final class TailMatcher {
             untimedMet = before.untimedMet();
             micros = before.micros();
             takenMicros = before.takenMicros();
+            earliestMicros = before.earliestMicros();
             heardMicros = before.heardMicros();
             lostTick = before.lostTick();
             holeAt = before.holeAt();
@@ -135,14 +141,32 @@ public final class TailMatcher {
         }
     }
 
-    /** For an event whose position is new, in order. */
-    public Verdict judge(Sighting event, long eventMicros, long nowMicros) {
+    /**
+     * For an event whose position is new, in order.
+     *
+     * @param shared whether other hosts serve the device too, so that it may have been with one of them
+     */
+    public Verdict judge(Sighting event, long eventMicros, long nowMicros, boolean shared) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
+        earliestMicros = Math.min(Math.max(earliestMicros, event.earliestMicros()), takenMicros);
         heardMicros = nowMicros;
         if (event.sort() == Sighting.Sort.PLAIN) {
             return judgePlain();
         }
-        return event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
+        // Unless it has just repeated the others' last event, nothing shows that none came between.
+        boolean takesOver = shared && !told && (event.opens() || (event.untimed() ? untimedByAnother() : isBehind()));
+        Verdict verdict = event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
+        if (verdict == Verdict.LEFT_OUT || verdict == Verdict.DOUBTFUL) {
+            return verdict;
+        }
+        changes = changes.with(event, takenMicros);
+        refusals = refusals.after(event, tag);
+        return takesOver ? Verdict.NEW_AFTER_GAP : verdict;
+    }
+
+    /** Whether only another process could tell it from a new event: the one that took its first report, or that refused it. */
+    private boolean mayBeKnownElsewhere(Sighting event) {
+        return changes.mayHave(event) || refusals.mayInclude(event, tag);
     }
 
     private Verdict judgeTimed(Sighting event, long eventMicros) {
@@ -160,7 +184,8 @@ public final class TailMatcher {
         } else if ((!event.unique() && hasLostItsPlace())
                 || find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE
                 || isLate(last != NOWHERE && micros >= earlierMicros)
-                || (event.atStart() && mayRepeatUnseen())) {
+                || (event.atStart() && mayRepeatUnseen())
+                || mayBeKnownElsewhere(event)) {
             holeAt = start + size;
             holeMicros = micros;
             return withhold();
@@ -184,6 +209,11 @@ public final class TailMatcher {
         holeMicros = Long.MAX_VALUE;
     }
 
+    /** That gap stands for events that the spool could not keep. */
+    public void spoolHasRefused() {
+        refusals = refusals.by(tag);
+    }
+
     /** The host has lost its spool, so what that brought counts as another host's. */
     public void spoolIsNew() {
         untimedHost = untimedHost.equals(host) ? LOST_SPOOL : untimedHost;
@@ -204,8 +234,8 @@ public final class TailMatcher {
         boolean owesCopies = (standby || untimedByStandby) && untimedMet < untimedCount;
         boolean mayBeCopy = event.atStart()
                 || (owesCopies && event.sort() == Sighting.Sort.UNTIMED_LAGGING)
-                || takenMicros <= untimedMicros + (owesCopies ? LAG_MICROS : SKEW_MICROS);
-        if (wasPassed() || (untimedByAnother() && mayBeCopy)) {
+                || earliestMicros <= untimedMicros + (owesCopies ? LAG_MICROS : SKEW_MICROS);
+        if (wasPassed() || (untimedByAnother() && mayBeCopy) || mayBeKnownElsewhere(event)) {
             untimedMet = Math.min(untimedMet + 1, untimedCount);
             return withhold();
         }
@@ -285,7 +315,7 @@ public final class TailMatcher {
 
     /** Whether another host has brought what it took after this event was taken. */
     private boolean wasPassed() {
-        return others.stream().anyMatch(other -> takenMicros < other.takenMicros() - CLOCKS_MICROS);
+        return others.stream().anyMatch(other -> earliestMicros < other.takenMicros() - CLOCKS_MICROS);
     }
 
     private Verdict withhold() {
@@ -351,6 +381,7 @@ public final class TailMatcher {
                 strayed,
                 micros,
                 takenMicros,
+                earliestMicros,
                 heardMicros,
                 inheritedMicros,
                 lostTick,
@@ -369,6 +400,8 @@ public final class TailMatcher {
                 untimedMicros,
                 untimedByStandby,
                 untimedCount,
-                List.copyOf(reporters));
+                List.copyOf(reporters),
+                changes,
+                refusals);
     }
 }

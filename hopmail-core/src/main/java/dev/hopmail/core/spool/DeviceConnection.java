@@ -10,6 +10,9 @@ final class DeviceConnection {
     /** No device waits longer for an acknowledgment. */
     private static final long LAG_NANOS = 300_000_000_000L;
 
+    /** Twice as long as a change's second report may take on a line that has no backlog. */
+    private static final long YOUTH_NANOS = 60_000_000_000L;
+
     /** How many events the device may repeat at its start. */
     final int mostRepeats;
 
@@ -39,6 +42,11 @@ final class DeviceConnection {
             return timed ? Kind.EARLY_TIMED_EVENT : Kind.EARLY_UNTIMED_EVENT;
         }
         return timed ? Kind.TIMED_EVENT : caughtUp ? Kind.UNTIMED_EVENT : Kind.LAGGING_UNTIMED_EVENT;
+    }
+
+    /** Whether a change's first report may have come before this connection began. */
+    boolean isYoung(long nanos) {
+        return nanos - beganNanos < YOUTH_NANOS;
     }
 
     synchronized void settled(long nanos) {

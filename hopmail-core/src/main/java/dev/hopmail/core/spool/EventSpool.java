@@ -6,6 +6,7 @@ import dev.hopmail.api.Spool;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.source.Change;
 import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.source.SpoolLife;
 import dev.hopmail.core.spool.SpoolQueue.Offer;
@@ -87,6 +88,8 @@ public final class EventSpool {
                 },
                 disk,
                 host,
+                new SpoolClock(env, host),
+                newLife,
                 new SpoolContext.Usage(),
                 new HeapRoom(),
                 new HeapRoom(),
@@ -342,14 +345,25 @@ public final class EventSpool {
             // The connector may use its array for the next event.
             Payload own =
                     Limits.checkSize(new Payload(given.kind(), given.bytes().clone()));
-            return new SpooledEvent(kind, 0, 0, micros, now, nameOf(agent), createAs, own);
+            return new SpooledEvent(kind, 0, 0, micros, now, nameOf(agent), createAs, own, null);
+        }
+
+        /** On the host's thread. */
+        private SpooledEvent stamped(
+                SpooledEvent record, @Nullable DeviceConnection line, @Nullable LongUnaryOperator digestAt) {
+            long change = Change.NONE;
+            if (line != null && digestAt != null) {
+                boolean young = record.kind().isEarly() || line.isYoung(context.env().nanos());
+                change = Change.of(digestAt.applyAsLong(0), context.process(), young, record.kind().isTimed());
+            }
+            return record.stamped(new SpooledEvent.Stamp(change, false, context.clock().isChecked()));
         }
 
         private CompletableFuture<Void> hand(
                 SpooledEvent record, @Nullable DeviceConnection line, @Nullable LongUnaryOperator digestAt) {
-            Offer offer = new Offer(record, line, digestAt, new CompletableFuture<>());
-            return handOver.test(() -> offer(offer))
-                    ? offer.synced().copy()
+            CompletableFuture<Void> synced = new CompletableFuture<>();
+            return handOver.test(() -> offer(new Offer(ended ? record : stamped(record, line, digestAt), line, digestAt, synced)))
+                    ? synced.copy()
                     : CompletableFuture.failedFuture(stopped());
         }
     }

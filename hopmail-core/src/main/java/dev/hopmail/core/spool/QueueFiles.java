@@ -32,9 +32,13 @@ final class QueueFiles {
     static final class Segment {
         final long number;
         final String file;
+        /** Whether this process writes it. */
+        final boolean own;
+
         long bytes;
 
-        Segment(long number, String file, long bytes) {
+        Segment(long number, String file, long bytes, boolean own) {
+            this.own = own;
             this.number = number;
             this.file = file;
             this.bytes = bytes;
@@ -141,7 +145,7 @@ final class QueueFiles {
             Matcher parts = FILE.matcher(file);
             if (parts.matches() && parts.group(2) != null) {
                 long number = Long.parseLong(parts.group(2));
-                found.put(number, new Segment(number, file, bytes));
+                found.put(number, new Segment(number, file, bytes, false));
             }
         });
         segments.addAll(found.values());
@@ -229,7 +233,7 @@ final class QueueFiles {
 
     private static List<SpooledEvent> recordsIn(String file, byte[] bytes, long from) {
         byte[] rest = Arrays.copyOfRange(bytes, (int) Math.min(from, bytes.length), bytes.length);
-        return Blocks.scan(file, rest, SpooledEvent::decode).items();
+        return SpooledEvent.scan(file, rest).items();
     }
 
     /** Reads the events that came after the head was saved. */
@@ -262,7 +266,7 @@ final class QueueFiles {
 
     /** Its file is made by the first append. */
     Segment nextSegment() {
-        return new Segment(nextNumber, id + "." + nextNumber + ".events", 0);
+        return new Segment(nextNumber, id + "." + nextNumber + ".events", 0, true);
     }
 
     CompletableFuture<?> append(Segment segment, byte[] bytes) {

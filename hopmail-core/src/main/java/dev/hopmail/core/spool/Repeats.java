@@ -156,8 +156,7 @@ final class Repeats {
 
     Verdict judge(SpooledEvent event) {
         Verdict verdict = judgeByTail(event);
-        boolean early = event.kind() == Kind.EARLY_TIMED_EVENT || event.kind() == Kind.EARLY_UNTIMED_EVENT;
-        return verdict == Verdict.NEW && early && passed.end() > 0 && passed.has(event.digest())
+        return verdict == Verdict.NEW && event.kind().isEarly() && passed.end() > 0 && passed.has(event.digest())
                 ? Verdict.DOUBTFUL
                 : verdict;
     }

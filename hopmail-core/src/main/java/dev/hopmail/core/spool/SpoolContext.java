@@ -11,6 +11,7 @@ import java.util.function.Function;
  * What a spool's queues share.
  *
  * @param thread the host's. It drops tasks once the host has ended
+ * @param process tells this one from any other
  * @param room for records that are being forwarded, which may keep it throughout a cut
  * @param loadRoom for the files that a start reads
  * @param sources gives a device's source
@@ -22,6 +23,8 @@ record SpoolContext(
         Executor thread,
         SpoolDisk disk,
         SpoolHost host,
+        SpoolClock clock,
+        long process,
         Usage usage,
         HeapRoom room,
         HeapRoom loadRoom,

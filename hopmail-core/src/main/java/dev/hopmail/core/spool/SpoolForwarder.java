@@ -174,7 +174,7 @@ final class SpoolForwarder {
             settledOfRead = 0;
         } else {
             byte[] synced = Arrays.copyOf(bytes, (int) Math.min(wanted, bytes.length));
-            Blocks.Scan<SpooledEvent> scan = Blocks.scan(segment.file, synced, SpooledEvent::decode);
+            Blocks.Scan<SpooledEvent> scan = SpooledEvent.scan(segment.file, synced);
             boolean damaged = scan.damaged() || synced.length < wanted;
             // After damage the count may be wrong, and to send a record again does no harm.
             settledOfRead = damaged ? 0 : settledOfRead;
@@ -229,6 +229,12 @@ final class SpoolForwarder {
     private void send() {
         frontMicros = unsettled.element().takenMicros();
         busy = true;
+        CompletableFuture<Void> checking = context.clock().checking();
+        if (!checking.isDone()) {
+            var _ = checking.thenRunAsync(this::goOn, context.thread());
+            return;
+        }
+        boolean own = passing == null && files.segments.element().own;
         List<CompletableFuture<Boolean>> sent = new ArrayList<>();
         int bytes = 0;
         for (SpooledEvent event : unsettled) {
@@ -237,7 +243,7 @@ final class SpoolForwarder {
                 break;
             }
             sent.add(sourceOf(event)
-                    .sendSpooled(event.record(), event.sighting())
+                    .sendSpooled(event.record(), Sightings.of(event, own, context))
                     .thenCompose(receipt -> settle(event, receipt)));
         }
         int sentBytes = bytes;

@@ -7,5 +7,11 @@ public interface SpoolHost extends SourceWriters.Carrier {
     /** The time, kept close to the servers'. From any thread. */
     long micros();
 
+    /** Whether servers' clocks bear that out just now. */
+    boolean hasCheckedClock();
+
+    boolean inSession();
+
+    /** Whether it has ever had one. */
     boolean hasUplink();
 }

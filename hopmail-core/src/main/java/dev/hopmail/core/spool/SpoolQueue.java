@@ -85,6 +85,9 @@ final class SpoolQueue {
 
     private @Nullable Runnable loader;
     private final CompletableFuture<Void> loading = new CompletableFuture<>();
+    /** The connection whose event it has last stored. */
+    private @Nullable DeviceConnection lastLine;
+
     private boolean loaded;
     private boolean retrying;
     /** Whether a notice has gone from memory since the disk last took a write. */
@@ -394,11 +397,21 @@ final class SpoolQueue {
             } else if (offer.line() != null) {
                 files.repeats.passRefused();
             }
-            put(batch, record);
+            put(batch, opening(record, offer.line()));
             batch.offers.add(offer);
         } else {
             lose(offer, FULL);
         }
+    }
+
+    /** Marks a connection's first event. */
+    private SpooledEvent opening(SpooledEvent record, @Nullable DeviceConnection line) {
+        SpooledEvent.Stamp stamp = record.stamp();
+        if (stamp == null || line == null || line == lastLine) {
+            return record;
+        }
+        lastLine = line;
+        return record.stamped(stamp.opening());
     }
 
     private static boolean endsWith(Batch batch, SpooledEvent notice) {

@@ -4,27 +4,31 @@ import dev.hopmail.api.EventGap;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.SourceRecord;
 import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.source.Change;
 import dev.hopmail.core.source.Sighting;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a spool's segment. Texts have a length of 4 bytes, and are in UTF-8.
  *
  * <pre>
- * kind:1  boot:8  position:8  micros:8  [takenMicros:8]  device  agent  createAs  payload's kind  payload
+ * preface  kind:1  micros:8  takenMicros:8  change:8  opens:1  checked:1
+ * record   kind:1  boot:8  position:8  micros:8  device  agent  createAs  payload's kind  payload
  * </pre>
  *
- * From level 9 it has {@code takenMicros}, which a bit of its kind's byte says. A host with an empty disk writes level 8 until it
- * has heard of the cluster. That has no kind for an event without a time, so the last three digits of {@code micros} mark one.
+ * Only level 9 has the preface, so release 0.7.0 can forward any segment. A host with an empty disk writes level 8 until it has heard
+ * of the cluster. That has no kind for an event without a time, so the last three digits of the record's {@code micros} mark one.
  *
  * @param boot drawn afresh unless the disk is known to be whole, so that an old copy of the folder uses no number again
  * @param micros the device's time, if it gave one
  * @param takenMicros when the spool took it
+ * @param stamp null for a notice, and if it was stored at level 8
  */
 record SpooledEvent(
         Kind kind,
@@ -34,8 +38,9 @@ record SpooledEvent(
         long takenMicros,
         QueueName name,
         String createAs,
-        Payload payload) {
-    private static final int HAS_TAKEN = 0x40;
+        Payload payload,
+        @Nullable Stamp stamp) {
+    private static final int PREFACE_BYTES = 3 + 3 * Long.BYTES;
     private static final long MICROS_A_MILLI = 1_000;
     private static final long UNTIMED_MARK = 998;
     private static final long EARLY_MARK = 999;
@@ -66,26 +71,43 @@ record SpooledEvent(
             return this == TIMED_EVENT || this == EARLY_TIMED_EVENT;
         }
 
+        boolean isEarly() {
+            return this == EARLY_TIMED_EVENT || this == EARLY_UNTIMED_EVENT;
+        }
+
         boolean isUntimed() {
             return this == UNTIMED_EVENT || this == EARLY_UNTIMED_EVENT || this == LAGGING_UNTIMED_EVENT;
         }
     }
 
+    /** What the process that took an event knew, as in {@link Sighting}. */
+    record Stamp(long change, boolean opens, boolean checked) {
+        static final Stamp NONE = new Stamp(Change.NONE, false, false);
+
+        Stamp opening() {
+            return new Stamp(change, true, checked);
+        }
+    }
+
     static SpooledEvent notice(Kind kind, QueueName name, long missed, String cause, long micros) {
         return new SpooledEvent(
-                kind, 0, 0, micros, micros, name, "", Payload.of(new EventGap(name.device(), missed, cause)));
+                kind, 0, 0, micros, micros, name, "", Payload.of(new EventGap(name.device(), missed, cause)), null);
     }
 
     SpooledEvent numbered(long inBoot, long at) {
-        return new SpooledEvent(kind, inBoot, at, micros, takenMicros, name, createAs, payload);
+        return new SpooledEvent(kind, inBoot, at, micros, takenMicros, name, createAs, payload, stamp);
     }
 
     SpooledEvent as(Kind other) {
-        return new SpooledEvent(other, boot, position, micros, takenMicros, name, createAs, payload);
+        return new SpooledEvent(other, boot, position, micros, takenMicros, name, createAs, payload, stamp);
     }
 
     SpooledEvent creating(String type) {
-        return new SpooledEvent(kind, boot, position, micros, takenMicros, name, type, payload);
+        return new SpooledEvent(kind, boot, position, micros, takenMicros, name, type, payload, stamp);
+    }
+
+    SpooledEvent stamped(Stamp given) {
+        return new SpooledEvent(kind, boot, position, micros, takenMicros, name, createAs, payload, given);
     }
 
     boolean isNotice() {
@@ -110,32 +132,28 @@ record SpooledEvent(
         return new SourceRecord(name.agent(), position, time, payload, null);
     }
 
-    @Nullable
-    Sighting sighting() {
-        return switch (kind) {
-            case EVENT -> new Sighting(0, takenMicros, Sighting.Sort.PLAIN);
-            case UNIQUE_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.UNIQUE);
-            case TIMED_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.TIMED);
-            case UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED);
-            case EARLY_UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED_AT_START);
-            case LAGGING_UNTIMED_EVENT -> new Sighting(0, takenMicros, Sighting.Sort.UNTIMED_LAGGING);
-            case EARLY_TIMED_EVENT -> new Sighting(digest(), takenMicros, Sighting.Sort.TIMED_AT_START);
-            case GAP, DOUBT, REBOOT -> null;
-        };
-    }
-
     byte[] encode(String file, int level) {
         String[] texts = {name.device(), name.agent(), createAs, payload.kind()};
-        ByteBuffer body = ByteBuffer.allocate(1 + 4 * Long.BYTES + Blocks.sizeOf(texts) + payload.bytes().length);
-        boolean hasTaken = Feature.EVENT_TAILS.existsAt(level);
+        ByteBuffer body = ByteBuffer.allocate(1 + 3 * Long.BYTES + Blocks.sizeOf(texts) + payload.bytes().length);
         Kind ofLevel8 = kind.isTimed() ? Kind.UNIQUE_EVENT : kind.isUntimed() ? Kind.EVENT : kind;
-        body.put((byte) (hasTaken ? kind.ordinal() | HAS_TAKEN : ofLevel8.ordinal()));
-        body.putLong(boot).putLong(position).putLong(hasTaken || ofLevel8 != Kind.EVENT ? micros : markedMicros());
-        if (hasTaken) {
-            body.putLong(takenMicros);
-        }
+        body.put((byte) ofLevel8.ordinal());
+        body.putLong(boot).putLong(position).putLong(ofLevel8 == Kind.EVENT ? markedMicros() : micros);
         Blocks.putTexts(body, texts);
-        return Blocks.frame(file, body.put(payload.bytes()));
+        body.put(payload.bytes());
+        return Feature.EVENT_TAILS.existsAt(level) && !isNotice()
+                ? Blocks.frame(file, preface(), body)
+                : Blocks.frame(file, body);
+    }
+
+    private ByteBuffer preface() {
+        Stamp known = Objects.requireNonNullElse(stamp, Stamp.NONE);
+        return ByteBuffer.allocate(PREFACE_BYTES)
+                .put((byte) kind.ordinal())
+                .putLong(micros)
+                .putLong(takenMicros)
+                .putLong(known.change)
+                .put((byte) (known.opens ? 1 : 0))
+                .put((byte) (known.checked ? 1 : 0));
     }
 
     private long markedMicros() {
@@ -147,17 +165,26 @@ record SpooledEvent(
         return micros - Math.max(0, rest - (UNTIMED_MARK - 1));
     }
 
-    static SpooledEvent decode(ByteBuffer body) {
-        int first = body.get();
-        Kind kind = Kind.values()[first & ~HAS_TAKEN];
+    static Blocks.Scan<SpooledEvent> scan(String file, byte[] bytes) {
+        return Blocks.scanWithPrefaces(file, bytes, SpooledEvent::decode);
+    }
+
+    private static SpooledEvent decode(@Nullable ByteBuffer preface, ByteBuffer body) {
+        Kind kind = Kind.values()[body.get()];
         long boot = body.getLong();
         long position = body.getLong();
         long micros = body.getLong();
-        long takenMicros = (first & HAS_TAKEN) == 0 ? micros : body.getLong();
-        if (first == Kind.UNIQUE_EVENT.ordinal()) {
-            // Level 8 wrote a connection's events so too.
+        long takenMicros = micros;
+        Stamp stamp = null;
+        if (preface != null) {
+            kind = Kind.values()[preface.get()];
+            micros = preface.getLong();
+            takenMicros = preface.getLong();
+            stamp = new Stamp(preface.getLong(), preface.get() != 0, preface.get() != 0);
+        } else if (kind == Kind.UNIQUE_EVENT) {
+            // Level 8 writes a connection's events so too.
             kind = Kind.EARLY_TIMED_EVENT;
-        } else if (first == Kind.EVENT.ordinal() && micros % MICROS_A_MILLI >= UNTIMED_MARK) {
+        } else if (kind == Kind.EVENT && micros % MICROS_A_MILLI >= UNTIMED_MARK) {
             kind = micros % MICROS_A_MILLI == EARLY_MARK ? Kind.EARLY_UNTIMED_EVENT : Kind.LAGGING_UNTIMED_EVENT;
         }
         QueueName name = new QueueName(Blocks.getText(body), Blocks.getText(body));
@@ -166,6 +193,6 @@ record SpooledEvent(
         byte[] bytes = new byte[body.remaining()];
         body.get(bytes);
         return new SpooledEvent(
-                kind, boot, position, micros, takenMicros, name, createAs, new Payload(payloadKind, bytes));
+                kind, boot, position, micros, takenMicros, name, createAs, new Payload(payloadKind, bytes), stamp);
     }
 }

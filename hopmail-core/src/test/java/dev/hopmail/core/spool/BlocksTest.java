@@ -15,7 +15,7 @@ final class BlocksTest {
 
     private final List<SpooledEvent> events = IntStream.range(0, 20)
             .mapToObj(i -> new SpooledEvent(
-                    SpooledEvent.Kind.EVENT, 7, i, 1_000 + i, 5, new QueueName("rtü", "a"), "", Payload.of("e" + i)))
+                    SpooledEvent.Kind.EVENT, 7, i, 1_000 + i, 5, new QueueName("rtü", "a"), "", Payload.of("e" + i), new SpooledEvent.Stamp(i, i == 0, i > 5)))
             .toList();
 
     private byte[] file() {
@@ -26,9 +26,18 @@ final class BlocksTest {
 
     @Test
     void aFileIsReadBackUnderItsOwnNameOnly() {
-        assertThat(Blocks.scan(FILE, file(), SpooledEvent::decode)).isEqualTo(new Blocks.Scan<>(events, false));
-        assertThat(Blocks.scan("queue.1.events", file(), SpooledEvent::decode).items())
+        assertThat(SpooledEvent.scan(FILE, file())).isEqualTo(new Blocks.Scan<>(events, false));
+        assertThat(SpooledEvent.scan("queue.1.events", file()).items())
                 .isEmpty();
+    }
+
+    private static SpooledEvent withoutPreface(SpooledEvent event) {
+        return SpooledEvent.scan(FILE, event.encode(FILE, 8)).items().getFirst();
+    }
+
+    @Test
+    void eachRecordOfLevel9EndsWithItsBlockOfLevel8() {
+        events.forEach(event -> assertThat(event.encode(FILE, 9)).endsWith(event.encode(FILE, 8)));
     }
 
     @Test
@@ -37,13 +46,17 @@ final class BlocksTest {
         for (int i = 0; i < 5_000; i++) {
             byte[] bytes = file();
             bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
-            Blocks.Scan<SpooledEvent> scan = Blocks.scan(FILE, bytes, SpooledEvent::decode);
+            Blocks.Scan<SpooledEvent> scan = SpooledEvent.scan(FILE, bytes);
             assertThat(scan.damaged()).isTrue();
-            assertThat(scan.items()).hasSize(events.size() - 1).isSubsetOf(events);
+            assertThat(scan.items().stream().filter(event -> event.stamp() != null))
+                    .hasSize(events.size() - 1)
+                    .isSubsetOf(events);
+            assertThat(scan.items()).map(BlocksTest::withoutPreface).doesNotHaveDuplicates()
+                    .isSubsetOf(events.stream().map(BlocksTest::withoutPreface).toList());
 
             byte[] torn = Arrays.copyOf(Arrays.copyOf(file(), random.nextInt(bytes.length)), bytes.length);
             List<SpooledEvent> kept =
-                    Blocks.scan(FILE, torn, SpooledEvent::decode).items();
+                    SpooledEvent.scan(FILE, torn).items();
             assertThat(kept).isEqualTo(events.subList(0, kept.size()));
         }
     }

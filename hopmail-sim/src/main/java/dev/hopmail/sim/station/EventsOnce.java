@@ -51,24 +51,14 @@ final class EventsOnce {
         }
     }
 
-    /**
-     * {@code mayBeLost} says which events a gap can excuse.
-     *
-     * @param mayBeLate whether a spool was lost, and with it what it had refused. Such an event may still come, if a gap follows before any event in its place
-     */
-    static void checkPlaces(
-            List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost, boolean mayBeLate) {
+    /** {@code mayBeLost} says which events a gap can excuse. */
+    static void checkPlaces(List<Station.Event> made, Collection<Object> heard, Predicate<Station.Event> mayBeLost) {
         // The numbers of events that the messages so far can account for.
         BitSet passed = new BitSet();
         passed.set(0);
-        // The same for readings in which a late event has come, and its gap has yet to.
-        BitSet owing = new BitSet();
         int count = 0;
         for (Object message : heard) {
             BitSet next = new BitSet();
-            if (message instanceof EventGap) {
-                passed.or(owing);
-            }
             for (int at = passed.nextSetBit(0); at >= 0; at = passed.nextSetBit(at + 1)) {
                 if (message instanceof EventGap) {
                     next.set(at);
@@ -79,18 +69,11 @@ final class EventsOnce {
                     next.set(at + 1);
                 }
             }
-            passed.or(owing);
-            owing = new BitSet();
-            int first = made.indexOf(message);
-            if (mayBeLate && first >= 0) {
-                owing.or(passed);
-                owing.clear(0, first + 1);
-            }
-            if (next.isEmpty() && owing.isEmpty()) {
+            if (next.isEmpty()) {
                 int due = passed.nextSetBit(0);
                 throw new Violation(
                         "EventsOnce",
-                        "message " + count + " is " + message + ", first made as event " + first
+                        "message " + count + " is " + message + ", first made as event " + made.indexOf(message)
                                 + ", where event " + due + " was due. Before it came "
                                 + List.copyOf(heard).subList(Math.max(0, count - 4), count));
             }

@@ -51,7 +51,6 @@ public final class StationSimulation {
     private final SortedMap<Integer, Object> heard = new TreeMap<>();
     private boolean storm = true;
     private boolean moving;
-    private boolean emptied;
 
     public StationSimulation(long seed) {
         this.seed = seed;
@@ -118,9 +117,9 @@ public final class StationSimulation {
         // Once two hosts have lost their places in a tick, a gap may stand for any of its events.
         if (story == Story.STANDBY && station.hasCoarseClock()) {
             EventsOnce.checkTicks(station.events, heard.values(), station::tickOf);
-            EventsOnce.checkPlaces(station.events, heard.values(), _ -> true, false);
+            EventsOnce.checkPlaces(station.events, heard.values(), _ -> true);
         } else {
-            EventsOnce.checkPlaces(station.events, heard.values(), this::mayBeLost, emptied);
+            EventsOnce.checkPlaces(station.events, heard.values(), this::mayBeLost);
         }
     }
 
@@ -187,7 +186,6 @@ public final class StationSimulation {
             case 5 ->
                 restart(cluster, host.machine(), () -> {
                     world.reach("a spool was emptied");
-                    emptied = true;
                     host.spool().wipe();
                 });
             default -> failDisk(host.spool());

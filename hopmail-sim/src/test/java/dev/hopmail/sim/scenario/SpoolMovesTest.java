@@ -62,6 +62,18 @@ final class SpoolMovesTest {
     }
 
     @Test
+    void aSpareThatHasBroughtNothingLeavesAGap() {
+        var _ = rig.isolate(rig.machine("host-3"));
+        assign("host-3");
+        report("host-3", "a", "e2");
+        assign("host-1");
+        report("host-1", "a", "e3");
+        report("host-1", "a", "e4");
+
+        assertThat(heard()).isEqualTo("e1 gap e3 e4");
+    }
+
+    @Test
     void aSpareKeepsWhatItTookBeforeItWasAssignedTheDevice() {
         report("host-3", "a", "e2");
         assign("host-3");

@@ -465,7 +465,7 @@ final class SpoolTest {
         delivered();
         send(standby.connection(2), "alarm@3", "a@1", "b@2");
 
-        assertThat(delivered()).containsExactly("a@1", "b@2", "gap 0", "alarm@3", "gap 0");
+        assertThat(delivered()).containsExactly("a@1", "b@2", "gap 0", "gap 0", "alarm@3", "gap 0");
     }
 
     @Test
@@ -490,7 +490,7 @@ final class SpoolTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, on", "true, gap 0"})
+    @CsvSource({"false, gap 0;on", "true, gap 0"})
     void aStandbyThatItsDeviceHasLeftIdleTakesOverUnlessItWasFrozenSince(boolean frozen, String due) {
         Spool.Connection standby = standby().connection(0);
         connectAndSend("on", "off");
@@ -503,7 +503,7 @@ final class SpoolTest {
         }
         send(standby, "on");
 
-        assertThat(delivered()).containsExactly("on", "off", "gap 0", due);
+        assertThat(String.join(";", delivered())).isEqualTo("on;off;gap 0;" + due);
     }
 
     @Test
@@ -542,7 +542,7 @@ final class SpoolTest {
             Spool.Connection connection = spool().connection(0);
             if (heard) {
                 connection.stillUp();
-                rig.runSeconds(1);
+                rig.runSeconds(310);
                 connection.stillUp();
             }
             Instant time = timedFirst == (life == 0) ? Instant.ofEpochSecond(2) : null;
@@ -617,7 +617,7 @@ final class SpoolTest {
         rig.awaitDiary("a", 4);
         send(connection, "on");
 
-        assertThat(delivered()).containsExactly("on", "gap 0", "x@1", "gap 0", "gap 0");
+        assertThat(delivered()).containsExactly("on", "gap 0", "gap 0", "x@1", "gap 0", "gap 0");
     }
 
     @Test
@@ -652,7 +652,7 @@ final class SpoolTest {
         }
         rig.runSeconds(30);
 
-        assertThat(rig.diary("a")).containsExactly("a@1", "gap 0", "b@2", "d@4", "gap 0");
+        assertThat(rig.diary("a")).containsExactly("a@1", "gap 0", "gap 0", "b@2", "gap 0", "d@4", "gap 0");
     }
 
     @Test

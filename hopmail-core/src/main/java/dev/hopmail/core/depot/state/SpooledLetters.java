@@ -42,24 +42,29 @@ final class SpooledLetters {
 
     private Feeder fedFromHere() {
         return Objects.requireNonNullElse(feeder, Feeder.NONE)
-                .fedBy(host(), ingest.declaration().standby());
+                .fedBy(host(), ingest.declaration().standby(), ingest.declaration().rewired());
+    }
+
+    /** Null for a spool's notice. */
+    private static @Nullable Sighting eventOf(SourceLetter letter) {
+        return Sighting.OF_REFUSAL.equals(letter.sighting()) ? null : letter.sighting();
     }
 
     /** For a letter whose position is new. */
     boolean isOvertaken(SourceLetter letter, long nowMicros) {
-        Sighting sighting = letter.sighting();
-        return feeder != null && sighting != null && fedFromHere().hasOvertaken(sighting.takenMicros(), nowMicros);
+        Sighting sighting = eventOf(letter);
+        return feeder != null && sighting != null && fedFromHere().hasOvertaken(sighting.earliestMicros(), nowMicros);
     }
 
     /** Notes a letter that is saved. Gives the gap that must come before {@code payload}, which is what the agent gets for it. */
     @Nullable
     Payload gapBefore(SourceLetter letter, @Nullable Payload payload, long nowMicros) {
-        Sighting sighting = letter.sighting();
+        Sighting sighting = eventOf(letter);
         if (feeder == null && sighting == null) {
             return null;
         }
         boolean moved = feeder != null
-                && feeder.handsOverTo(host(), ingest.declaration().standby());
+                && (feeder.handsOverTo(host(), ingest.declaration().standby()) || feeder.returnsTo(host(), ingest.declaration().rewired()));
         feeder =
                 sighting == null ? fedFromHere() : fedFromHere().delivered(Math.min(sighting.takenMicros(), nowMicros));
         if (!moved && !gapDue) {
@@ -110,14 +115,18 @@ final class SpooledLetters {
             // The notice with which a new spool begins.
             matcher().spoolIsNew();
         }
-        Sighting sighting = letter.sighting();
+        Sighting sighting = eventOf(letter);
         if (sighting == null) {
+            if (letter.sighting() != null) {
+                matcher().spoolHasRefused();
+            }
             if (before != null || matcher != null) {
                 matcher().spoolHasGap();
             }
             return letter.payload();
         }
-        TailMatcher.Verdict verdict = matcher().judge(sighting, letter.micros(), nowMicros);
+        boolean shared = feeder != null && (ingest.declaration().shared() || ingest.declaration().standby());
+        TailMatcher.Verdict verdict = matcher().judge(sighting, letter.micros(), nowMicros, shared);
         gapDue = verdict == TailMatcher.Verdict.NEW_AFTER_GAP;
         return switch (verdict) {
             case NEW, NEW_AFTER_GAP -> letter.payload();

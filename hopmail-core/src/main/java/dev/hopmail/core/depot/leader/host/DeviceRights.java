@@ -6,6 +6,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
@@ -89,21 +90,24 @@ public final class DeviceRights {
         Declaration declared = granted ? ingest.declaration().byStandby(true) : ingest.declaration();
         boolean opens = knowsSpools && declared.onlyAfterJump();
         Consumer<Declaration> pass = said -> route.accept(
-                knowsSpools && (granted || opens)
+                knowsSpools && !said.equals(ingest.declaration())
                         ? withBody(envelope, new Body.Query(ticket, ingest.as(ingest.source(), said)))
                         : envelope);
         if (granted && !opens) {
             pass.accept(declared);
             return;
         }
+        Claim claim = new Claim(caller.name(), DeviceNames.deviceOf(ingest.source()));
         check(new Waiting(
-                new Claim(caller.name(), DeviceNames.deviceOf(ingest.source())),
+                claim,
                 granted,
                 opens,
                 CALL_BYTES + ingest.bytes(),
                 context.env().nanos(),
-                finding -> pass.accept(
-                        finding.vouchesFor(declared.life()) ? declared : declared.inLife(SpoolLife.DOUBTED)),
+                finding -> {
+                    Declaration marked = DeviceNames.isOfSpool(ingest.source()) ? declared.wired(leftAt(claim), hasStandby(claim.device())) : declared;
+                    pass.accept(!opens || finding.vouchesFor(declared.life()) ? marked : marked.inLife(SpoolLife.DOUBTED));
+                },
                 refusal -> desk.refuse(ticket, refusal.problem(), refusal.detail())));
     }
 
@@ -144,6 +148,17 @@ public final class DeviceRights {
         return call.opens()
                 && (call.granted() || finding.firstLife() == SpoolLife.NONE)
                 && finding.nanos() < call.sinceNanos();
+    }
+
+    private boolean hasStandby(String device) {
+        String source = DeviceNames.sourceOf(device);
+        return context.topology().isGranted(source) || context.topology().isGranted(source + DeviceNames.SPOOL);
+    }
+
+    /** A mark that has risen if the device has been away from that host. */
+    private long leftAt(Claim claim) {
+        ClusterMap.Host host = context.topology().host(claim.host());
+        return host != null && DeviceMask.mayHave(host.lostDevices(), claim.device()) ? host.rewired() : 0;
     }
 
     private long rewiredOf(String name) {

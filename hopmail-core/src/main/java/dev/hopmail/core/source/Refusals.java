@@ -1,0 +1,38 @@
+package dev.hopmail.core.source;
+
+import dev.hopmail.core.codec.Since;
+
+/**
+ * What an agent knows of events that a spool could not keep. The device may repeat one after later events. Only the boot of the
+ * spool that refused it is sure to know it then.
+ *
+ * @param tag that boot's in the {@link EventTail}, or -1
+ * @param passedMicros the latest time among the events that it has brought since, or 0
+ * @param earlierMicros the same for the refusals of earlier boots
+ */
+@Since(9)
+public record Refusals(int tag, long passedMicros, long earlierMicros) {
+    static final Refusals NONE = new Refusals(-1, 0, 0);
+
+    Refusals by(int boot) {
+        return boot == tag ? this : new Refusals(boot, 0, boundFor(boot));
+    }
+
+    /** Whether an event that the tail lacks may be one of them. */
+    boolean mayInclude(Sighting event, int boot) {
+        long bound = boundFor(boot);
+        return event.atStart() && bound > 0 && (event.untimed() || event.micros() <= bound);
+    }
+
+    /** The agent gets that event. Repeats come only at a connection's start. */
+    Refusals after(Sighting event, int boot) {
+        if (boot == tag) {
+            return new Refusals(tag, Math.max(passedMicros, event.micros()), event.atStart() ? earlierMicros : 0);
+        }
+        return event.atStart() ? this : NONE;
+    }
+
+    private long boundFor(int boot) {
+        return boot == tag ? earlierMicros : Math.max(earlierMicros, passedMicros);
+    }
+}
