@@ -28,9 +28,11 @@ import java.util.function.BooleanSupplier;
  */
 final class ModbusLine {
     private static final int HEADER_BYTES = 7;
-    // So that a dead unit does not cost its neighbours their commands.
+    // Behind its own unit's requests. The wait for the gateway has no limit, or a retry would lose its place for ever.
     private static final int QUEUE_TIMEOUTS = 4;
     private static final int PORT = 502;
+    // A gateway's exception for a unit that has not answered it.
+    private static final int NO_RESPONSE = 0x0B;
     // A unit with one socket refuses connections for a moment after each one closes.
     private static final long RELISTEN_NANOS = 1_000_000_000;
     private static final long REDIAL_NANOS = 20_000_000;
@@ -39,6 +41,8 @@ final class ModbusLine {
     private static final class Gateway {
         // Many gateways take only one connection, so all the units behind one address take turns.
         final Semaphore turn = new Semaphore(1, true);
+        // Units that did not answer last time wait here first, so that only one of them is ever ahead of the others.
+        final Semaphore silentUnitsTurn = new Semaphore(1, true);
         // Some hand a late answer to whichever connection is open, even one of a restarted host.
         short transaction = (short) ThreadLocalRandom.current().nextInt();
         long closedNanos = System.nanoTime() - RELISTEN_NANOS;
@@ -48,6 +52,8 @@ final class ModbusLine {
     private final Endpoint endpoint;
     private final int unit;
     private final Duration timeout;
+    /** Whether the unit left its last request unanswered. One request at a time uses it. */
+    private boolean silent;
 
     ModbusLine(Endpoint endpoint, int unit, Duration timeout) {
         this.host = endpoint.host();
@@ -58,6 +64,9 @@ final class ModbusLine {
 
     /** Gives the answer's function code and data, or throws {@link AttemptException}. {@code mayWrite} is asked just before the write. */
     byte[] exchange(byte[] request, BooleanSupplier mayWrite, long queuedNanos) {
+        if (System.nanoTime() - queuedNanos >= QUEUE_TIMEOUTS * timeout.toNanos()) {
+            throw AttemptException.notSent("not sent: earlier commands kept " + host + " busy for too long");
+        }
         List<InetSocketAddress> addresses;
         try {
             addresses = endpoint.addresses(PORT);
@@ -69,27 +78,17 @@ final class ModbusLine {
         String failure = "";
         for (InetSocketAddress address : addresses) {
             Gateway gateway = GATEWAYS.computeIfAbsent(address, _ -> new Gateway());
-            if (!acquire(gateway.turn, queuedNanos + QUEUE_TIMEOUTS * timeout.toNanos() - System.nanoTime())) {
-                throw AttemptException.notSent("not sent: earlier commands kept " + host + " busy for too long");
-            }
+            List<Semaphore> turns = silent ? List.of(gateway.silentUnitsTurn, gateway.turn) : List.of(gateway.turn);
+            turns.forEach(Semaphore::acquireUninterruptibly);
             try {
                 return exchange(connect(gateway, address, connectMillis), gateway, request, mayWrite);
             } catch (IOException e) {
                 failure = address.getPort() + ": " + e.getMessage();
             } finally {
-                gateway.turn.release();
+                turns.forEach(Semaphore::release);
             }
         }
         throw AttemptException.notSent("not sent: cannot connect to " + host + ":" + failure);
-    }
-
-    private static boolean acquire(Semaphore turn, long nanos) {
-        try {
-            return nanos > 0 && turn.tryAcquire(nanos, TimeUnit.NANOSECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
     }
 
     private byte[] exchange(Socket socket, Gateway gateway, byte[] request, BooleanSupplier mayWrite) {
@@ -98,7 +97,10 @@ final class ModbusLine {
             if (!mayWrite.getAsBoolean()) {
                 throw AttemptException.notSent("not sent: the line to " + host + " was not free in time");
             }
-            return ask(socket, ++gateway.transaction, request);
+            silent = true;
+            byte[] answer = ask(socket, ++gateway.transaction, request);
+            silent = answer.length == 2 && answer[1] == NO_RESPONSE;
+            return answer;
         } finally {
             close(socket);
             gateway.closedNanos = System.nanoTime();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +127,43 @@ class ModbusAnswersTest {
 
         assertThat(first.join().confirmed()).isTrue();
         assertThat(second.join().confirmed()).isTrue();
+    }
+
+    /** Plays a gateway whose units from 2 on are dead, and gives how many of them it was asked for before unit 1. */
+    private int deadUnitsAhead(List<Connector> dead, Connector sound) throws IOException, InterruptedException {
+        List<CompletableFuture<Connector.Result>> attempts = new ArrayList<>();
+        dead.forEach(unit -> attempts.add(unit.perform(command(true))));
+        int ahead = -1;
+        for (int turn = 0; turn <= dead.size(); turn++) {
+            try (Socket connection = gateway.accept()) {
+                if (turn == 0) {
+                    Thread.sleep(300);
+                    attempts.add(sound.perform(command(true)));
+                }
+                byte[] request = connection.getInputStream().readNBytes(REQUEST_BYTES);
+                if (request[6] == 1) {
+                    ahead = turn;
+                    connection.getOutputStream().write(request);
+                } else {
+                    connection.getInputStream().readAllBytes();
+                }
+            } catch (SocketException _) {
+                // A dead unit's request has been given up.
+            }
+        }
+        assertThat(attempts.getLast().join().confirmed()).isTrue();
+        attempts.forEach(attempt -> attempt.exceptionally(_ -> null).join());
+        return ahead;
+    }
+
+    @Test
+    void deadUnitsKeepNoNeighbourFromItsTurnAndThenLetItPass() throws IOException, InterruptedException {
+        gateway.setSoTimeout(20_000);
+        List<Connector> dead = IntStream.range(2, 8).mapToObj(unit -> open(unit, 1_000)).toList();
+        Connector sound = open(1, 30_000);
+
+        assertThat(deadUnitsAhead(dead, sound)).isPositive();
+        assertThat(deadUnitsAhead(dead, sound)).isLessThan(dead.size() / 2);
     }
 
     @Test

@@ -38,6 +38,8 @@ final class Echoes {
         boolean restated;
         /** A report that was withheld may have been a later change. */
         boolean mayBeUndone;
+        /** It is old, and kept only for a copy that a long backlog has held up. */
+        boolean overdue;
 
         Change(PointValue value, boolean tagged, int cause, long nanos) {
             this.value = value;
@@ -48,7 +50,7 @@ final class Echoes {
         }
 
         Verdict secondReport() {
-            return mayBeUndone ? Verdict.DOUBTFUL : Verdict.ECHO;
+            return mayBeUndone || overdue ? Verdict.DOUBTFUL : Verdict.ECHO;
         }
 
         boolean says(PointValue report) {
@@ -82,9 +84,10 @@ final class Echoes {
     /** {@code tagged} is whether the report's type has a time, even one that is marked invalid. */
     Verdict judge(PointValue report, boolean tagged, int cause, long nanos) {
         Deque<Change> ofPoint = changes.computeIfAbsent(report.point(), _ -> new ArrayDeque<>(2));
-        ofPoint.removeIf(change -> nanos - change.nanos > WITHIN_NANOS);
+        ofPoint.forEach(change -> change.overdue = nanos - change.nanos > WITHIN_NANOS);
+        ofPoint.removeIf(change -> change.overdue && (change.tagged || change.copied || change.cause != Asdu.SPONTANEOUS));
         Verdict verdict = tagged ? asTimedCopy(report, cause, ofPoint) : Verdict.NEW;
-        if (verdict == Verdict.NEW && !ofPoint.isEmpty()) {
+        if (verdict == Verdict.NEW && !ofPoint.isEmpty() && !ofPoint.getLast().overdue) {
             verdict = asRestatement(report, tagged, cause, ofPoint.getLast());
         }
         if (verdict != Verdict.NEW) {
@@ -107,7 +110,7 @@ final class Echoes {
             if (change.tagged || !change.says(report)) {
                 continue;
             }
-            boolean last = change == ofPoint.getLast();
+            boolean last = change == ofPoint.getLast() && !change.overdue;
             if (!change.copied && (last || (cause == Asdu.SPONTANEOUS && change.cause == cause))) {
                 change.copied = true;
                 change.time = report.time();

@@ -174,7 +174,6 @@ final class Master implements Session.Listener {
     }
 
     void tick() {
-        reports.tick();
         Operation current = operations.peek();
         boolean checking = current != null && current.awaitsPosition() && interrogations.underWay();
         if (session != null && current != null && current.begun() && current.overdue() && !checking) {

@@ -8,14 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What a station has reported on one connection. It keeps each point's latest value, and passes on the events. */
 final class Reports {
-    /** Two seconds. They are counted in ticks, so that a pause of the host does not pass for the station's. */
-    private static final int QUIET_TICKS = 40;
-
     /**
      * A point's latest report.
      *
@@ -32,11 +28,6 @@ final class Reports {
     private final Map<String, Latest> byPoint = new HashMap<>();
     /** By point, its last report that answered an interrogation. */
     private final Map<String, Latest> interrogated = new HashMap<>();
-
-    private final AtomicInteger unacknowledged = new AtomicInteger();
-    private int quietTicks;
-    /** The last interrogation after which the station has been quiet, and so has emptied its buffer. */
-    private long drainedAfter;
 
     Reports(Station station, Events events, Interrogations interrogations) {
         this.station = station;
@@ -57,16 +48,10 @@ final class Reports {
         return interrogated.get(point);
     }
 
-    void tick() {
-        quietTicks = interrogations.underWay() || unacknowledged.get() > 0 ? 0 : Math.min(quietTicks + 1, QUIET_TICKS);
-        drainedAfter = quietTicks == QUIET_TICKS && !interrogations.pending() ? interrogations.sent() : drainedAfter;
-    }
-
-    /** Whether the last interrogation may have passed that event in the station's buffer. Its time cannot show that it did not. */
+    /** Whether the last interrogation may have passed that event in the station's buffer. Neither its time nor a pause shows that it did not. */
     private boolean mayBeOlder(PointValue event, int cause) {
         Latest answer = interrogated.get(event.point());
         return answer != null
-                && drainedAfter != interrogations.sent()
                 && !Events.isCyclic(cause)
                 && !Events.sayTheSame(answer.value(), event);
     }
@@ -110,13 +95,7 @@ final class Reports {
                         cause));
             }
         }
-        CompletableFuture<?> kept = CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));
-        if (!Events.isCyclic(asdu.cause())) {
-            quietTicks = 0;
-            unacknowledged.incrementAndGet();
-            var _ = kept.whenComplete((_, _) -> unacknowledged.decrementAndGet());
-        }
-        return kept;
+        return CompletableFuture.allOf(spooled.toArray(CompletableFuture<?>[]::new));
     }
 
     /** The points of which a message that cannot be read may report. */

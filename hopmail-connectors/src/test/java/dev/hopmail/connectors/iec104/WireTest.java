@@ -235,6 +235,25 @@ final class WireTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"open-in-2099", "open"})
+    void norByOneThatItsBufferHasKeptThroughAPause(String event) throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            Thread.sleep(4_000);
+            station.say(answer(event));
+            station.bench.nextChange();
+
+            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)))
+                    .failsWithin(1, TimeUnit.MINUTES);
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            station.say(answer("shown-closed"));
+            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+                            .as(PointValue.class)
+                            .on())
+                    .isTrue();
+        }
+    }
+
     @Test
     void aReadGetsItsInterrogationsValueThoughTheBufferGoesOn() throws IOException, InterruptedException {
         try (Script station = new Script("")) {

@@ -13,12 +13,13 @@ import java.util.stream.Stream;
  * @param standby it reports by a grant, and so beside another host and not after it
  * @param beside the hosts that have fed it too, and whose turn has ended with no gap
  * @param takenMicros when a spool took the last event that the agent got
+ * @param aheadMicros {@link Sighting#aheadMicros} of the last that had a time
  * @param inherited that event came from an earlier host
  * @param rewired the highest of that host's {@link Declaration#rewired}
  */
 @Since(9)
-public record Feeder(String host, boolean standby, List<String> beside, long takenMicros, boolean inherited, long rewired) {
-    public static final Feeder NONE = new Feeder("", false, List.of(), 0, false, 0);
+public record Feeder(String host, boolean standby, List<String> beside, long takenMicros, long aheadMicros, boolean inherited, long rewired) {
+    public static final Feeder NONE = new Feeder("", false, List.of(), 0, 0, false, 0);
 
     /** Hosts keep their time close to the servers'. */
     private static final long SKEW_MICROS = 1_000_000;
@@ -36,11 +37,11 @@ public record Feeder(String host, boolean standby, List<String> beside, long tak
     /** From the first record that the host brings. */
     public Feeder fedBy(String next, boolean itsStandby, long itsRewired) {
         if (host.equals(next) && standby == itsStandby) {
-            return new Feeder(host, standby, beside, takenMicros, inherited, Math.max(rewired, itsRewired));
+            return new Feeder(host, standby, beside, takenMicros, aheadMicros, inherited, Math.max(rewired, itsRewired));
         }
         List<String> rest = new ArrayList<>(handsOverTo(next, itsStandby) ? beside : hosts());
         rest.remove(next);
-        return new Feeder(next, itsStandby, List.copyOf(rest), takenMicros, !standby && !itsStandby, itsRewired);
+        return new Feeder(next, itsStandby, List.copyOf(rest), takenMicros, aheadMicros, !standby && !itsStandby, itsRewired);
     }
 
     /** Those of whose removal the agent must hear. */
@@ -50,23 +51,24 @@ public record Feeder(String host, boolean standby, List<String> beside, long tak
                 : Stream.concat(beside.stream(), Stream.of(host)).toList();
     }
 
-    /** Whether an earlier host has delivered what came after an event that was taken then. */
-    public boolean hasOvertaken(long micros, long nowMicros) {
-        return inherited && micros < takenMicros - SKEW_MICROS && takenMicros <= nowMicros;
+    /** Whether an earlier host has delivered what came after that event. */
+    public boolean hasOvertaken(Sighting event, long nowMicros) {
+        return inherited && event.earliestMicros(aheadMicros) < takenMicros - SKEW_MICROS && takenMicros <= nowMicros;
     }
 
     /** A spool keeps its order, so none of its later events can have been overtaken. */
-    public Feeder delivered(long micros) {
-        return new Feeder(host, standby, beside, micros, false, rewired);
+    public Feeder delivered(Sighting event, long nowMicros) {
+        long ahead = event.timed() ? event.aheadMicros() : aheadMicros;
+        return new Feeder(host, standby, beside, Math.min(event.takenMicros(), nowMicros), ahead, false, rewired);
     }
 
     public Feeder removed(String gone) {
         List<String> rest = beside.stream().filter(each -> !each.equals(gone)).toList();
-        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, inherited, rewired);
+        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, aheadMicros, inherited, rewired);
     }
 
     long bytes() {
-        return 72
+        return 80
                 + 3L * host.length()
                 + beside.stream().mapToLong(each -> 48 + 3L * each.length()).sum();
     }

@@ -40,12 +40,20 @@ public record Sighting(long digest, long takenMicros, Sort sort, long aheadMicro
         return takenMicros + aheadMicros;
     }
 
-    /** It was taken no earlier. An unchecked clock may have been ahead, so it counts only as far as the device's agrees. */
-    public long earliestMicros() {
+    boolean timed() {
+        return sort == Sort.UNIQUE || sort == Sort.TIMED || sort == Sort.TIMED_AT_START;
+    }
+
+    /**
+     * It was taken no earlier. An unchecked clock may have been ahead, so it counts only as far as the device's agrees.
+     *
+     * @param deviceAheadMicros how far the device's clock is thought to be ahead
+     */
+    long earliestMicros(long deviceAheadMicros) {
         if (checked) {
             return takenMicros;
         }
-        return untimed() || sort == Sort.PLAIN ? 0 : Math.min(takenMicros, micros());
+        return timed() ? Math.min(takenMicros, micros() - deviceAheadMicros) : 0;
     }
 
     boolean untimed() {

@@ -148,7 +148,7 @@ public final class TailMatcher {
      */
     public Verdict judge(Sighting event, long eventMicros, long nowMicros, boolean shared) {
         takenMicros = Math.min(event.takenMicros(), nowMicros);
-        earliestMicros = Math.min(Math.max(earliestMicros, event.earliestMicros()), takenMicros);
+        earliestMicros = Math.min(Math.max(earliestMicros, event.earliestMicros(0)), takenMicros);
         heardMicros = nowMicros;
         if (event.sort() == Sighting.Sort.PLAIN) {
             return judgePlain();

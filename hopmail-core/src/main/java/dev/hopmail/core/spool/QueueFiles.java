@@ -138,6 +138,12 @@ final class QueueFiles {
         return !before.isEmpty() && !before.equals(era);
     }
 
+    /** So that the next {@link #enterEra} finds a change, even after a restart. */
+    void leaveEra() {
+        era = Long.toString(SpoolContext.NO_ERA);
+        updateMarker();
+    }
+
     /** Takes the files that earlier processes left, with their sizes. Gives whether nothing is missing. */
     CompletableFuture<Boolean> load(Map<String, Long> sizes) {
         TreeMap<Long, Segment> found = new TreeMap<>();

@@ -1,5 +1,6 @@
 package dev.hopmail.core.spool;
 
+import dev.hopmail.api.EventGap;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
@@ -324,16 +325,29 @@ final class SpoolForwarder {
      * gone to another host long before.
      */
     private boolean isNeedless(SpooledEvent event, Receipt failure) {
-        return event.kind() == SpooledEvent.Kind.REBOOT
+        return (event.kind() == SpooledEvent.Kind.REBOOT || isLastOfRestore(event))
                 && (failure.problem() == Problem.UNKNOWN_AGENT
                         || (failure.problem() == Problem.DENIED && event.equals(unsettled.peek())));
+    }
+
+    /** Whether it is a restore's gap, behind which no event is known to wait. */
+    private boolean isLastOfRestore(SpooledEvent event) {
+        Segment oldest = files.segments.peek();
+        return event.kind() == SpooledEvent.Kind.GAP
+                && event.payload().as(EventGap.class).cause().equals(SpoolQueue.RESTORED)
+                && unsettled.stream().allMatch(SpooledEvent::isNotice)
+                && (oldest == null || readBytes >= oldest.bytes);
     }
 
     /** Gives whether the spool may forget that record. */
     private CompletableFuture<Boolean> settle(SpooledEvent event, Receipt receipt) {
         boolean settles = Source.settles(receipt);
         if (event.isNotice() || receipt.acknowledged() || !settles) {
-            return CompletableFuture.completedFuture(settles || isNeedless(event, receipt));
+            boolean needless = !settles && isNeedless(event, receipt);
+            if (needless && event.kind() == SpooledEvent.Kind.GAP) {
+                queue.putOffRestore();
+            }
+            return CompletableFuture.completedFuture(settles || needless);
         }
         String device = event.name().device();
         context.warn("dead " + device, "An event of " + device + " cannot be delivered: " + receipt.detail());

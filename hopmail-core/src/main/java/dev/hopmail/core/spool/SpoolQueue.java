@@ -28,6 +28,11 @@ final class SpoolQueue {
     private static final String REBOOTED =
             "its host has rebooted, and cannot tell whether its disk went back or turned read-only";
 
+    static final String RESTORED = "the cluster was restored, which loses the events that came after its backup";
+    /** Refusals that are so far apart raise no alert. */
+    private static final long PUT_OFF_NANOS = 20_000_000_000L;
+
+    private static final int MOST_PUT_OFF_TIMES = 180;
     private static final String ALIKE =
             "after a new connection the device sent events that equal its last ones, and may be repeats or new";
     private static final String SECOND_REPORT =
@@ -90,6 +95,10 @@ final class SpoolQueue {
 
     private boolean loaded;
     private boolean retrying;
+    /** Whether a restore's gap was refused, and must come before the next event. */
+    private boolean putOff;
+
+    private long restoreAttempts;
     /** Whether a notice has gone from memory since the disk last took a write. */
     private boolean toldUnwritten;
 
@@ -199,9 +208,24 @@ final class SpoolQueue {
             return;
         }
         if (files.enterEra(context.usage().era)) {
-            suspect("the cluster was restored, which loses the events that came after its backup");
+            putOff = false;
+            suspect(RESTORED);
         } else {
             files.updateMarker();
+        }
+    }
+
+    /** The cluster has no such agent, or the device is not this host's. That may last, so the gap must not wait as events do. */
+    void putOffRestore() {
+        files.leaveEra();
+        if (!putOff) {
+            putOff = true;
+            long attempt = ++restoreAttempts;
+            context.env().schedule(PUT_OFF_NANOS * Math.min(attempt, MOST_PUT_OFF_TIMES), () -> {
+                if (attempt == restoreAttempts) {
+                    checkEra();
+                }
+            });
         }
     }
 
@@ -228,6 +252,9 @@ final class SpoolQueue {
     }
 
     void add(Offer offer) {
+        if (putOff) {
+            checkEra();
+        }
         files.saw(offer.event());
         offers.add(offer);
         if (offers.size() == 1) {

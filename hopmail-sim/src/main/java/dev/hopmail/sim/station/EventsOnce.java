@@ -5,8 +5,10 @@ import dev.hopmail.sim.check.Violation;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -22,6 +24,31 @@ final class EventsOnce {
         for (Object message : heard) {
             if (message instanceof Station.Event && left.merge(message, -1, Integer::sum) < 0) {
                 throw new Violation("EventsOnce", message + " took effect more often than it was made");
+            }
+        }
+    }
+
+    /** Of a station that reports each change in two forms. One acts, in its place, or a gap stands where one of them would. */
+    static void checkChanges(List<Station.Event> made, Collection<Object> heard) {
+        Set<Integer> acted = new HashSet<>();
+        Set<Integer> excused = new HashSet<>();
+        int next = 0;
+        boolean afterGap = false;
+        for (Object message : heard) {
+            if (message instanceof Station.Event event) {
+                int place = made.indexOf(event);
+                if (!acted.add(event.point()) || place < next) {
+                    throw new Violation("EventsOnce", event + " came in both its forms, or out of order");
+                } else if (afterGap) {
+                    made.subList(next, place).forEach(passed -> excused.add(passed.point()));
+                }
+                next = place + 1;
+            }
+            afterGap = message instanceof EventGap;
+        }
+        for (Station.Event event : made) {
+            if (!acted.contains(event.point()) && !excused.contains(event.point())) {
+                throw new Violation("EventsOnce", event + " is missing, with no gap in its place");
             }
         }
     }

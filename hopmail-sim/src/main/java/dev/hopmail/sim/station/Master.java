@@ -6,6 +6,8 @@ import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,6 +23,9 @@ final class Master implements Connector {
     private final Station station;
     private final SimProcess process;
     private final Queue<CompletableFuture<Boolean>> underWay = new ArrayDeque<>();
+    /** By point, of those that are reported twice. */
+    private final Map<Integer, Station.Event> firstReports = new HashMap<>();
+
     private Spool.@Nullable Connection connection;
     private int number;
     private int sent;
@@ -73,7 +78,13 @@ final class Master implements Connector {
         }
         for (; sent < station.events.size() && underWay.size() < WINDOW; sent++) {
             Station.Event event = station.events.get(sent);
-            underWay.add(connection.append(Bay.NAME, event.time(), event).handle((_, failure) -> mayForget(failure)));
+            boolean echo = event.point() < 0 && !firstReports.computeIfAbsent(event.point(), _ -> event).equals(event);
+            CompletableFuture<Void> kept = echo
+                    ? CompletableFuture.completedFuture(null)
+                    : event.point() < 0
+                            ? connection.appendChange(Bay.NAME, event.time(), event::at)
+                            : connection.append(Bay.NAME, event.time(), event);
+            underWay.add(kept.handle((_, failure) -> mayForget(failure)));
         }
     }
 

@@ -16,6 +16,10 @@ final class Station {
 
     /** {@code millis} is 0 if it has no time. */
     record Event(int point, boolean on, long millis) {
+        Event at(@Nullable Instant time) {
+            return new Event(point, on, time == null ? 0 : time.toEpochMilli());
+        }
+
         @Nullable
         Instant time() {
             return millis == 0 ? null : Instant.ofEpochMilli(millis);
@@ -73,6 +77,13 @@ final class Station {
             on[point] = !on[point];
             events.add(new Event(point, on[point], hasUntimedPoint && point == 0 ? 0 : millis));
         }
+    }
+
+    /** Reports a change of a point of its own, and a little later again in the other form. */
+    void changeTwice(boolean timedFirst) {
+        Event timed = new Event(-1 - events.size(), true, FIRST_MILLIS + world.now() / World.MILLI);
+        events.add(timedFirst ? timed : timed.at(null));
+        world.after(dice.anyScale(World.MILLI, 4 * World.SECOND), () -> events.add(timedFirst ? timed.at(null) : timed));
     }
 
     /** Adds an event that equals no other. */

@@ -40,7 +40,9 @@ public final class StationSimulation {
         /** The station sends each event twice, once to each host. */
         STANDBY,
         /** The device moves to and fro, and its new host gets repeats. */
-        SPARE
+        SPARE,
+        /** The station reports each change with and without its time. Its device moves, and its hosts' spools are emptied. */
+        TWO_FORMS
     }
 
     private final long seed;
@@ -90,14 +92,16 @@ public final class StationSimulation {
         }
         nemesis.start(plan.faultGapNanos());
         world.repeat(dice.anyScale(10 * World.MILLI, 200 * World.MILLI), () -> storm, () -> {
-            if (!moving) {
+            if (!moving && story == Story.TWO_FORMS) {
+                station.changeTwice(seed / Story.values().length % 2 == 0);
+            } else if (!moving) {
                 station.change();
             }
         });
         world.repeat(dice.anyScale(300 * World.MILLI, 2 * World.SECOND), () -> storm, () -> strike(cluster));
         for (int part = 0; part < 3; part++) {
             world.runFor(plan.stormNanos() / 3);
-            if (story == Story.SPARE && part < 2) {
+            if ((story == Story.SPARE || story == Story.TWO_FORMS) && part < 2) {
                 nemesis.heal();
                 move(cluster);
                 nemesis.start(plan.faultGapNanos());
@@ -114,8 +118,10 @@ public final class StationSimulation {
         awaitMark();
         world.runFor(15 * World.SECOND);
         EventsOnce.checkNoneTwice(station.events, heard.values());
-        // Once two hosts have lost their places in a tick, a gap may stand for any of its events.
-        if (story == Story.STANDBY && station.hasCoarseClock()) {
+        if (story == Story.TWO_FORMS) {
+            EventsOnce.checkChanges(station.events, heard.values());
+        } else if (story == Story.STANDBY && station.hasCoarseClock()) {
+            // Once two hosts have lost their places in a tick, a gap may stand for any of its events.
             EventsOnce.checkTicks(station.events, heard.values(), station::tickOf);
             EventsOnce.checkPlaces(station.events, heard.values(), _ -> true);
         } else {
@@ -174,7 +180,7 @@ public final class StationSimulation {
         }
         Station.Buffer buffer = dice.pick(station.buffers);
         SimHost host = cluster.host(buffer.host);
-        int fault = dice.between(0, story == Story.FAILING_DISK ? 9 : 4);
+        int fault = dice.between(0, story == Story.FAILING_DISK ? 9 : story == Story.TWO_FORMS ? 5 : 4);
         world.trace(() -> "station fault " + fault + " at " + buffer.host + " after " + station.events.size());
         switch (fault) {
             case 0, 1, 2 -> {
@@ -221,7 +227,9 @@ public final class StationSimulation {
         moving = true;
         awaitAllSent();
         buffer.deaf = true;
-        station.change();
+        if (story == Story.SPARE) {
+            station.change();
+        }
         awaitMark();
         String spare = HOSTS.get(1 - HOSTS.indexOf(buffer.host));
         buffer.host = "";

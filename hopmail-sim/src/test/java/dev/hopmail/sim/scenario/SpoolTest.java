@@ -306,6 +306,50 @@ final class SpoolTest {
         assertThat(delivered()).containsExactly(event(0), "gap 0", event(2));
     }
 
+    private void restore(Backup backup) {
+        rig.inlets.remove(HOST);
+        backup.restore();
+        rig.until(() -> rig.inlets.containsKey(HOST));
+    }
+
+    @Test
+    void aRestoresGapForADeviceThatHasGoneKeepsNoHostAndRaisesNoAlert() {
+        RosterDesk roster = new RosterDesk(rig);
+        reportAndSync(1);
+        delivered();
+        roster.ask(new RosterRequest.AssignDevices("host-2", List.of("rtu"), true));
+        restore(new Backup(rig.cluster));
+        rig.runSeconds(100);
+
+        assertThat(SourceTest.alertsOfLeaders(rig)).noneMatch(alert -> alert.startsWith("source-waits"));
+        roster.ask(new RosterRequest.Drain(List.of(HOST), true));
+        roster.ask(new RosterRequest.RemoveHosts(List.of(HOST)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"is silent", "reports", "restarts"})
+    void itStillComesOnceTheDeviceIsAssignedAgain(String host) {
+        RosterDesk roster = new RosterDesk(rig);
+        roster.ask(new RosterRequest.UnassignDevices(List.of("rtu")));
+        Backup backup = new Backup(rig.cluster);
+        roster.ask(new RosterRequest.AssignDevices(HOST, List.of("rtu"), true));
+        reportAndSync(1);
+        delivered();
+        restore(backup);
+        rig.runSeconds(45);
+        if (host.equals("restarts")) {
+            restart(false, () -> {});
+        }
+        roster.ask(new RosterRequest.AssignDevices(HOST, List.of("rtu"), true));
+        if (host.equals("reports")) {
+            reportAndSync(1);
+            assertThat(delivered()).containsExactly("gap 0", event(1));
+        } else {
+            rig.runSeconds(60);
+            assertThat(delivered()).containsExactly("gap 0");
+        }
+    }
+
     /** A station with the usual window of IEC 104 repeats up to 12 frames of 22 events. */
     @Test
     void aWholeWindowOfRepeatsIsLeftOut() {

@@ -11,7 +11,7 @@ class StationSeedsTest {
     @Test
     void eachEventTakesEffectOnceAndInOrderOrAGapStandsInItsPlace() {
         Tally tally = new Tally();
-        new Seeds(1, 40).run(2, seed -> new StationSimulation(seed).run(), report -> {
+        new Seeds(1, 48).run(2, seed -> new StationSimulation(seed).run(), report -> {
             tally.add(report);
             return report.passed();
         });

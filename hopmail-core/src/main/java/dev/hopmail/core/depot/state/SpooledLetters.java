@@ -53,7 +53,7 @@ final class SpooledLetters {
     /** For a letter whose position is new. */
     boolean isOvertaken(SourceLetter letter, long nowMicros) {
         Sighting sighting = eventOf(letter);
-        return feeder != null && sighting != null && fedFromHere().hasOvertaken(sighting.earliestMicros(), nowMicros);
+        return feeder != null && sighting != null && fedFromHere().hasOvertaken(sighting, nowMicros);
     }
 
     /** Notes a letter that is saved. Gives the gap that must come before {@code payload}, which is what the agent gets for it. */
@@ -66,7 +66,7 @@ final class SpooledLetters {
         boolean moved = feeder != null
                 && (feeder.handsOverTo(host(), ingest.declaration().standby()) || feeder.returnsTo(host(), ingest.declaration().rewired()));
         feeder =
-                sighting == null ? fedFromHere() : fedFromHere().delivered(Math.min(sighting.takenMicros(), nowMicros));
+                sighting == null ? fedFromHere() : fedFromHere().delivered(sighting, nowMicros);
         if (!moved && !gapDue) {
             return null;
         }
