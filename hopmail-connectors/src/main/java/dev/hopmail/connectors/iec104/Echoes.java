@@ -5,8 +5,12 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Echoes {
     private static final int MOST_CHANGES = 16;
+    private static final int MOST_LEFT_OUT = 16_384;
     private static final long WITHIN_NANOS = 30_000_000_000L;
 
     enum Verdict {
@@ -61,23 +66,42 @@ final class Echoes {
     /** By point, oldest first. */
     private final Map<String, Deque<Change>> changes = new HashMap<>();
 
+    /** Reports that no spool has seen, and that the station may repeat. Each has the count of {@link #beats} when it last came. */
+    private final SequencedMap<PointValue, Long> leftOut = new LinkedHashMap<>();
+    /** Those of them that came on an earlier connection. */
+    private final Set<PointValue> repeatable = new HashSet<>();
+
+    private long beats;
+    private long connectedAtBeat;
     private long heardNanos;
 
     /** The time without a connection does not count. */
     void connected(long nanos) {
         changes.values().forEach(ofPoint -> ofPoint.forEach(change -> change.nanos += nanos - heardNanos));
         heardNanos = nanos;
+        connectedAtBeat = beats;
+        leftOut.replaceAll((_, _) -> beats);
+        repeatable.addAll(leftOut.keySet());
+    }
+
+    /** The station will repeat nothing from before the last call. */
+    void stillUp() {
+        leftOut.values().removeIf(beat -> beat < beats);
+        if (beats > connectedAtBeat) {
+            repeatable.clear();
+        }
+        beats++;
     }
 
     void heard(long nanos) {
         heardNanos = nanos;
     }
 
-    /** An interrogation or a cycle has shown another value, so the next report is a change. */
+    /** An interrogation or a cycle has shown another value, so the next report may be a change. */
     void changedSilently(PointValue now) {
         Deque<Change> ofPoint = changes.get(now.point());
         if (ofPoint != null && !ofPoint.isEmpty() && !ofPoint.getLast().says(now)) {
-            changes.remove(now.point());
+            ofPoint.forEach(change -> change.mayBeUndone = true);
         }
     }
 
@@ -90,7 +114,14 @@ final class Echoes {
         if (verdict == Verdict.NEW && !ofPoint.isEmpty() && !ofPoint.getLast().overdue) {
             verdict = asRestatement(report, tagged, cause, ofPoint.getLast());
         }
+        if (verdict == Verdict.NEW && repeatable.contains(report)) {
+            verdict = Verdict.DOUBTFUL;
+        }
         if (verdict != Verdict.NEW) {
+            leftOut.putLast(report, beats);
+            if (leftOut.size() > MOST_LEFT_OUT) {
+                repeatable.remove(leftOut.pollFirstEntry().getKey());
+            }
             return verdict;
         }
         if (tagged) {

@@ -43,6 +43,7 @@ final class Events {
                 station.timers().t1().toNanos(), Station.Timers.STANDARD.t1().toNanos());
         if (interrogated && now - upNanos > t1) {
             upNanos = now;
+            echoes.stillUp();
             connection.stillUp();
         }
     }

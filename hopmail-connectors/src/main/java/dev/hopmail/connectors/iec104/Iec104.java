@@ -102,7 +102,7 @@ public final class Iec104 implements Connector {
             return CompletableFuture.completedFuture(
                     Value.refused(station.name() + " has no point named " + query.device() + " with a status"));
         }
-        return onLine(current -> current.read(query.id(), point));
+        return onLine(current -> current.read(query, point));
     }
 
     private <T> CompletableFuture<T> onLine(Function<Line, CompletableFuture<T>> step) {
@@ -243,15 +243,11 @@ public final class Iec104 implements Connector {
             return operation.result;
         }
 
-        CompletableFuture<Value> read(String id, Station.Point point) {
+        CompletableFuture<Value> read(Command query, Station.Point point) {
             if (master == null || !master.ready()) {
                 return CompletableFuture.failedFuture(AttemptException.notSent(station.name() + ": " + noConnection()));
             }
-            Value value = master.read(id, point);
-            return value == null
-                    ? CompletableFuture.failedFuture(
-                            AttemptException.notSent(station.name() + " has yet to answer an interrogation"))
-                    : CompletableFuture.completedFuture(value);
+            return master.read(query, point);
         }
 
         void close() {

@@ -3,9 +3,7 @@ package dev.hopmail.connectors.iec104;
 import dev.hopmail.api.Connector;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,7 +15,6 @@ import org.slf4j.LoggerFactory;
 final class Master implements Session.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Master.class);
     private static final int MOST_COMPLAINTS = 20;
-    private static final int MOST_WAITING_READS = 4_096;
     /** Commands wait during an interrogation, so a stream of unreadable messages must not keep one running. */
     private static final long REFRESH_PAUSE_NANOS = 5_000_000_000L;
 
@@ -25,11 +22,10 @@ final class Master implements Session.Listener {
     private final Events events;
     private final Interrogations interrogations;
     private final Reports reports;
+    private final Reads reads;
     private final Queue<Operation> operations;
     private final Consumer<String> onEnded;
     private final Set<String> complaints = new HashSet<>();
-    /** By a read's id, the last interrogation that had been sent when it was first tried. */
-    private final SequencedMap<String, Long> waitingReads = new LinkedHashMap<>();
 
     private @Nullable Session session;
     /** Whether a point has changed, by a message that could not be read, since the last interrogation. */
@@ -41,6 +37,7 @@ final class Master implements Session.Listener {
         this.events = events;
         this.interrogations = new Interrogations(station);
         this.reports = new Reports(station, events, interrogations);
+        this.reads = new Reads(station, reports, interrogations);
         this.operations = operations;
         this.onEnded = onEnded;
     }
@@ -54,30 +51,8 @@ final class Master implements Session.Listener {
         return session != null && (interrogations.complete() || !interrogations.busy());
     }
 
-    /** Null if the read must be tried again, since an interrogation has yet to show what the point's value is. */
-    Connector.@Nullable Value read(String id, Station.Point point) {
-        Reports.Latest latest = reports.latest(point.name());
-        if (latest == null) {
-            return interrogations.complete()
-                    ? Connector.Value.refused(station.name() + " has reported nothing at the address " + point.status())
-                    : null;
-        } else if (!latest.doubtful() || interrogations.finished() > latest.interrogation()) {
-            waitingReads.remove(id);
-            return Connector.Value.of(latest.value());
-        }
-        // A busy point's latest report may be in doubt at every try.
-        long outdated = waitingReads.computeIfAbsent(id, _ -> interrogations.sent());
-        Reports.Latest answer = reports.lastAnswer(point.name());
-        if (answer != null && answer.interrogation() > outdated) {
-            waitingReads.remove(id);
-            return Connector.Value.of(answer.value());
-        } else if (waitingReads.size() > MOST_WAITING_READS) {
-            waitingReads.pollFirstEntry();
-        }
-        if (!interrogations.pending()) {
-            interrogations.check();
-        }
-        return null;
+    CompletableFuture<Connector.Value> read(Connector.Command query, Station.Point point) {
+        return reads.add(query, point);
     }
 
     @Override
@@ -158,6 +133,7 @@ final class Master implements Session.Listener {
         if (live == null) {
             return;
         }
+        reads.review();
         if (!operations.isEmpty()) {
             operations.element().review(reports, interrogations);
         }
@@ -189,11 +165,13 @@ final class Master implements Session.Listener {
             interrogations.refresh();
         }
         proceed();
+        reads.ask();
     }
 
     @Override
     public void ended(String reason) {
         session = null;
+        reads.end();
         if (!operations.isEmpty() && operations.element().begun()) {
             operations.remove().fail(reason);
         }

@@ -43,11 +43,6 @@ final class Reports {
         return byPoint.get(point);
     }
 
-    @Nullable
-    Latest lastAnswer(String point) {
-        return interrogated.get(point);
-    }
-
     /** Whether the last interrogation may have passed that event in the station's buffer. Neither its time nor a pause shows that it did not. */
     private boolean mayBeOlder(PointValue event, int cause) {
         Latest answer = interrogated.get(event.point());

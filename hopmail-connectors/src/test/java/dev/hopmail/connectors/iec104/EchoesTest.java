@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.PointValue;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class EchoesTest {
     private static final int BY_COMMAND = 11;
@@ -22,6 +26,25 @@ final class EchoesTest {
         assertThat(report(1, false, Asdu.SPONTANEOUS, 0)).isEqualTo(Echoes.Verdict.NEW);
         assertThat(report(1, true, Asdu.SPONTANEOUS, 200)).isEqualTo(Echoes.Verdict.DOUBTFUL);
         assertThat(report(1, true, Asdu.SPONTANEOUS, 400)).isEqualTo(Echoes.Verdict.NEW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatAnInterrogationHasPassed(boolean timedFirst) {
+        assertThat(report(1, timedFirst, Asdu.SPONTANEOUS, 0)).isEqualTo(Echoes.Verdict.NEW);
+        echoes.changedSilently(new PointValue("p", 0, List.of(), null, true));
+        assertThat(report(1, !timedFirst, Asdu.SPONTANEOUS, 1)).isEqualTo(Echoes.Verdict.DOUBTFUL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, DOUBTFUL", "1, DOUBTFUL", "2, NEW"})
+    void soIsACopysRepeatUntilTheStationHasHeardOfIt(int beats, Echoes.Verdict due) {
+        report(1, true, Asdu.SPONTANEOUS, 0);
+        assertThat(report(1, false, Asdu.SPONTANEOUS, 0)).isEqualTo(Echoes.Verdict.ECHO);
+        report(0, true, Asdu.SPONTANEOUS, 1);
+        IntStream.range(0, beats).forEach(_ -> echoes.stillUp());
+        echoes.connected(0);
+        assertThat(report(1, false, Asdu.SPONTANEOUS, 2)).isEqualTo(due);
     }
 
     @Test

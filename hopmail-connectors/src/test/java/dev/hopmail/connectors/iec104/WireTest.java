@@ -220,15 +220,10 @@ final class WireTest {
             station.say(answer(event));
             station.bench.nextChange();
 
-            assertThat(station.bench
-                            .connector
-                            .read(Bench.command("s1", "", () -> false))
-                            .handle((value, _) -> value)
-                            .join())
-                    .isNull();
+            var read = station.bench.connector.read(Bench.command("s1", "", () -> false));
             assertThat(station.request()).isEqualTo(INTERROGATION);
             station.say(answer("shown-closed"));
-            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+            assertThat(Objects.requireNonNull(read.join().payload())
                             .as(PointValue.class)
                             .on())
                     .isTrue();
@@ -243,14 +238,33 @@ final class WireTest {
             station.say(answer(event));
             station.bench.nextChange();
 
-            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)))
-                    .failsWithin(1, TimeUnit.MINUTES);
+            var read = station.bench.connector.read(Bench.command("s1", "", () -> false));
             assertThat(station.request()).isEqualTo(INTERROGATION);
             station.say(answer("shown-closed"));
-            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+            assertThat(Objects.requireNonNull(read.join().payload())
                             .as(PointValue.class)
                             .on())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void aReadGivesNoInterrogationsValueAfterAnEventThatHasChangedIt() throws IOException, InterruptedException {
+        try (Script station = new Script("")) {
+            station.say(answer("open-in-2020"));
+            station.bench.nextChange();
+            var first = station.bench.connector.read(Bench.command("s1", "", () -> false));
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            station.say(answer("shown-closed"));
+            station.say("64010a00 0100 000000 14");
+            station.say(answer("open-in-2099"));
+            station.bench.nextChange();
+            assertThat(first).isCompleted();
+
+            var second = station.bench.connector.read(Bench.command("s1", "", () -> false));
+            assertThat(station.request()).isEqualTo(INTERROGATION);
+            station.say(answer("shown-open"));
+            assertThat(Objects.requireNonNull(second.join().payload()).as(PointValue.class).off()).isTrue();
         }
     }
 
@@ -259,15 +273,14 @@ final class WireTest {
         try (Script station = new Script("")) {
             station.say(answer("open-in-2020"));
             station.bench.nextChange();
-            assertThat(station.bench.connector.read(Bench.command("s1", "", () -> false)))
-                    .failsWithin(1, TimeUnit.MINUTES);
+            var read = station.bench.connector.read(Bench.command("s1", "", () -> false));
             assertThat(station.request()).isEqualTo(INTERROGATION);
             station.say(answer("shown-closed"));
             station.say(answer("open-in-2099"));
             station.say("64010a00 0100 000000 14");
             station.bench.nextChange();
 
-            assertThat(Objects.requireNonNull(station.bench.read("s1").payload())
+            assertThat(Objects.requireNonNull(read.join().payload())
                             .as(PointValue.class)
                             .on())
                     .isTrue();
@@ -288,11 +301,7 @@ final class WireTest {
                 station.say(answer(step));
             }
             station.bench.nextChange();
-            station.bench
-                    .connector
-                    .read(Bench.command("s1", "", () -> false))
-                    .handle((_, _) -> true)
-                    .join();
+            station.bench.read("trip");
             assertThat(attempt).isNotDone();
 
             assertThat(station.request()).isEqualTo("64010600010000000014");

@@ -8,7 +8,7 @@ import dev.hopmail.core.codec.Since;
  * @param digest of the device's time and the content, or 0 if it has no such time
  * @param takenMicros when the spool took it, by its host's clock
  * @param aheadMicros how far the device's time is ahead of that, or behind
- * @param change its {@link Change}, if its device may report it twice
+ * @param change its {@link Change}, if it has no time or may come without one
  * @param opens whether it is the first that its connection has brought for this agent
  * @param checked whether servers' clocks bear {@code takenMicros} out. They may not if the host was cut off
  */

@@ -156,17 +156,18 @@ public final class TailMatcher {
         // Unless it has just repeated the others' last event, nothing shows that none came between.
         boolean takesOver = shared && !told && (event.opens() || (event.untimed() ? untimedByAnother() : isBehind()));
         Verdict verdict = event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
+        // Even if a gap stands for it, or its copy could come after later events.
+        changes = changes.with(event, takenMicros, tag);
         if (verdict == Verdict.LEFT_OUT || verdict == Verdict.DOUBTFUL) {
             return verdict;
         }
-        changes = changes.with(event, takenMicros);
         refusals = refusals.after(event, tag);
         return takesOver ? Verdict.NEW_AFTER_GAP : verdict;
     }
 
     /** Whether only another process could tell it from a new event: the one that took its first report, or that refused it. */
     private boolean mayBeKnownElsewhere(Sighting event) {
-        return changes.mayHave(event) || refusals.mayInclude(event, tag);
+        return changes.mayHave(event, tag) || refusals.mayInclude(event, tag);
     }
 
     private Verdict judgeTimed(Sighting event, long eventMicros) {
@@ -184,7 +185,7 @@ public final class TailMatcher {
         } else if ((!event.unique() && hasLostItsPlace())
                 || find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE
                 || isLate(last != NOWHERE && micros >= earlierMicros)
-                || (event.atStart() && mayRepeatUnseen())
+                || (event.atStart() && mayRepeatUnseen(event))
                 || mayBeKnownElsewhere(event)) {
             holeAt = start + size;
             holeMicros = micros;
@@ -283,10 +284,10 @@ public final class TailMatcher {
     }
 
     /** Whether an event from a connection's start may repeat one that its own spool does not know, and that the tail lacks. */
-    private boolean mayRepeatUnseen() {
+    private boolean mayRepeatUnseen(Sighting event) {
         // A station may send a change without a time, and later with one.
         boolean mayBeCopy =
-                untimedByAnother() && micros >= untimedMicros - LAG_MICROS && micros <= untimedMicros + SKEW_MICROS;
+                !Change.hasDigest(event.change()) && untimedByAnother() && micros >= untimedMicros - LAG_MICROS && micros <= untimedMicros + SKEW_MICROS;
         return mayBeCopy || (isOfDroppedTime() && micros <= inheritedMicros);
     }
 

@@ -352,9 +352,11 @@ public final class EventSpool {
         private SpooledEvent stamped(
                 SpooledEvent record, @Nullable DeviceConnection line, @Nullable LongUnaryOperator digestAt) {
             long change = Change.NONE;
-            if (line != null && digestAt != null) {
-                boolean young = record.kind().isEarly() || line.isYoung(context.env().nanos());
+            boolean young = line != null && (record.kind().isEarly() || line.isYoung(context.env().nanos()));
+            if (digestAt != null) {
                 change = Change.of(digestAt.applyAsLong(0), context.process(), young, record.kind().isTimed());
+            } else if (record.kind().isUntimed()) {
+                change = Change.ofSingle(record.digest(), context.process(), young);
             }
             return record.stamped(new SpooledEvent.Stamp(change, false, context.clock().isChecked()));
         }

@@ -6,6 +6,7 @@ import dev.hopmail.api.PointValue;
 import dev.hopmail.core.source.Change;
 import dev.hopmail.core.source.Sighting;
 import dev.hopmail.core.source.Sighting.Sort;
+import dev.hopmail.core.spool.SpooledEvent.Kind;
 import dev.hopmail.core.spool.SpooledEvent.Stamp;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -57,18 +58,24 @@ final class Sightings {
 
     /** A new disk's first events are stored at level 8. Only for a station's is it known how they look without their time. */
     private static long changeOfLevel8(SpooledEvent record, long process) {
-        if (record.kind().isUntimed()) {
+        Kind kind = record.kind();
+        if (kind.isUntimed()) {
             return Change.of(record.digest(), process, true, false);
-        } else if (!record.kind().isTimed() || !record.payload().is(PointValue.class)) {
-            return Change.NONE;
+        }
+        return kind.isTimed() ? Change.of(digestWithoutTime(record.payload()), process, true, true) : Change.NONE;
+    }
+
+    private static long digestWithoutTime(Payload payload) {
+        if (!payload.is(PointValue.class)) {
+            return Change.UNKNOWN;
         }
         try {
-            PointValue timed = record.payload().as(PointValue.class);
+            PointValue timed = payload.as(PointValue.class);
             PointValue untimed = new PointValue(timed.point(), timed.value(), timed.flaws(), null, timed.interrogated());
-            return Change.of(SpooledEvent.digestOf(0, Payload.of(untimed)), process, true, true);
+            return SpooledEvent.digestOf(0, Payload.of(untimed));
         } catch (RuntimeException _) {
             // A connector's bytes must not stop the spool.
-            return Change.NONE;
+            return Change.UNKNOWN;
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.hopmail.api.Spool;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimSpoolDisk;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -111,6 +112,22 @@ final class SpoolTakeoverTest {
         send(next, "end", stationTime(secondsAhead));
 
         assertThat(heard()).isEqualTo((timedFirst ? "on@" : "on") + " gap end@");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatWithoutATimeIsAGapAfterItsSpoolWasDeletedOrPutBack(boolean putBack) {
+        Spool.Connection first = connect(FIRST);
+        send(first, "x", stationTime(0));
+        SimSpoolDisk disk = rig.cluster.host(FIRST).spool();
+        Runnable loss = putBack ? disk.image() : disk::wipe;
+        send(first, "on", null);
+        restart(FIRST, loss);
+        Spool.Connection next = connect(FIRST);
+        send(next, "on", null);
+        send(next, "off", null);
+
+        assertThat(heard()).isEqualTo("x@ on gap off");
     }
 
     @Test

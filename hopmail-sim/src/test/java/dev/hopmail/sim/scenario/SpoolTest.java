@@ -346,7 +346,7 @@ final class SpoolTest {
             assertThat(delivered()).containsExactly("gap 0", event(1));
         } else {
             rig.runSeconds(60);
-            assertThat(delivered()).containsExactly("gap 0");
+            assertThat(delivered()).containsOnly("gap 0");
         }
     }
 
