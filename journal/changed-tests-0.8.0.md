@@ -97,3 +97,16 @@ These changes came later, and want a second reader.
 | The control of `restore-onto-new-machines` | It demanded that old servers which a restore was told are off go on serving. Since 0.7.0 they must stop when reached, so it always failed. It now demands that they serve after the refused restore, and that they stop and keep their data after the other |
 | `UnformedGroupTest.itIsNotMovedButGivenOtherFounders` | The founder is now stopped first. Replacing one that runs [was the bug](bugs/log/removal-races-a-depots-founding.md), and two new tests cover that |
 | `SuspensionTest.aLeaderWhoseClockKeepsLeaping…` | It was an expected failure. It must now commit within 2 s, where it had 10, and also with 100 leaps a second |
+
+## The spool's takeovers
+
+Their author made these changes, and nobody else has read them yet.
+
+| Test | Change |
+|---|---|
+| `EventsOnce` | Stricter. No event may come late after a spool was emptied |
+| `StationSeedsTest` | A sixth story changes which seed tells which. It runs 48 seeds, so each still has eight |
+| `SpoolTest`, four tests with a standby | Their exact results have the new gap before a takeover's first event |
+| `SpoolTest`, a second report after a restart | It demanded that a copy act twice after 1 s of a connection, which was the bug. The connection now lasts 310 s first |
+| `BlocksTest` | Damage to a preface leaves its record readable as at level 8. All other records must still be whole |
+| `WireTest`, three tests of reads | A read in doubt now waits, where it failed and was tried again. They check that same read's value |

@@ -65,15 +65,24 @@ An interrogated or cyclic value has no place in the tail. It becomes a gap if an
 
 One gap stands for several events only within one call. It first stood for a second's events, but the agent may have read its device before the last of them.
 
-## What is left
+## What only another process knew
 
-| Case | Result |
+Four cases were first left open. In each, the one process that could place an event had gone, and the depot guessed from clocks. Now the agent keeps what that process knew, and an event that it cannot place is a gap.
+
+| What it keeps | So that |
 |---|---|
-| A disk refuses an event, the spool is then lost, and the station repeats it | It comes after later events, behind a gap. An event of low priority that was never sent looks the same, and must be delivered |
-| A change's second report goes to another spool, and is the one without a time, or the station's clock is over 5 s ahead | Both act. The agent keeps no digest that the two share. A new disk that has not heard of the cluster could store none either, since it writes level 8 |
-| A host restarts between a change and a copy that is over 15 s late | Both may act. The spool forgets events without a time that soon, or each reconnection would cost a trip |
-| A device returns to a host whose spool has older events, and the two hosts' clocks differ by more than the time between their events | The older events come after later ones, behind a gap. Two hosts that never spoke have only their clocks to order what they took, and to drop every backlog would lose a spare's |
-| A host with events in its spool stays away, and its standby goes on | The gap comes only when it returns or is removed |
+| A digest that a change's two reports share, and which process took the first | [The second is a gap](bugs/sources/second-report-acts-at-a-spare.md), whatever the station's clock says |
+| That a spool has refused events, and the latest time that followed | [None of them comes late](bugs/sources/refused-event-comes-late-from-a-new-disk.md) |
+| The last time of each host that servers have checked | [A fast clock puts no old event first](bugs/sources/fast-host-brings-back-an-old-event.md) |
+| Whether a host has just repeated the others' last event | [A takeover gives its gap at once](bugs/sources/standby-goes-on-without-a-gap.md) |
+
+To withhold every older event after a reboot would have been simpler, but a station with priorities would lose its routine events at each power cut.
+An unchecked time was first compared with the device's time as it stood. Three of 460 seeds then lost a spare's events, since the simulated station's clock is years behind. The device's last known offset now counts.
+
+One order cannot be proved. A spare whose clock is behind takes events without a time during a cut, and restarts before it ends. If the device then returns to a host that has older events, those may follow, behind a gap.
+To count the spare's events as taken on arrival would make dead letters of any backlog that waited for its turn.
+
+A new disk stores its first events at level 8, which has no room for the shared digest. For a `PointValue` it is worked out later. For any other event with a time, only the device's clock shows that it may be a copy.
 
 ## An agent's first news
 
@@ -98,4 +107,4 @@ A device that only grants or a trial's hosts name is not in the register, so a r
 
 ## How it is checked
 
-`hopmail sim --stations` has a station that bounces and repeats, with failing disks, a standby or a spare. Each seed checks that every event acts once and in order, or that a gap stands in its very place. With sound disks a gap excuses only an event that has an equal, unless a standby meets a coarse clock.
+`hopmail sim --stations` has a station that bounces and repeats, with failing disks, a standby or a spare. It may also report each change in two forms. Each seed checks that every event acts once and in order, or that a gap stands in its very place. With sound disks a gap excuses only an event that has an equal, unless a standby meets a coarse clock.

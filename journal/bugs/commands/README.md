@@ -36,6 +36,9 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [A drain or a second hop overtook a command's refusal](hop-overtakes-refusal.md)
 - [A drain refused commands that an election had called off](called-off-commands-lose-drain.md)
 - [A drain refused the commands of an agent that had arrived paused](drain-refuses-paused-newcomers-commands.md)
+- [An IEC 104 read gave an old event after a pause](read-gives-old-event-after-a-pause.md)
+- [An IEC 104 read undid a later event](read-undoes-a-later-event.md)
+- [Dead Modbus units starved a neighbour](dead-modbus-units-starve-a-neighbour.md)
 - [Silent members outvoted those that had slept](silent-members-outvote-sleepers.md)
 - [A duration was stretched while clocks disagreed (K14)](suspension-stretches-a-duration.md)
 - [A failed handshake ended unknown](closed-tls-handshake-ends-unknown.md)

@@ -11,6 +11,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A bridge stayed stopped after its disk had emptied](bridge-stays-stopped-after-its-disk-empties.md)
 - [A broker's repeats went to disk again](rebalances-multiply-records-on-disk.md)
 - [A change that was sent twice acted twice](double-transmission-acts-twice.md)
+- [A change's second report acted at a spare](second-report-acts-at-a-spare.md)
 - [A client that was renamed during the upgrade doubled records](client-renamed-in-upgrade-doubles-records.md)
 - [A compressed backlog exhausted the Kafka bridge](kafka-backlog-exhausts-the-bridge.md)
 - [A crash loop used up a spool's boots](crash-loop-uses-up-a-spools-boots.md)
@@ -21,6 +22,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A gap stood for an event that came after it](early-gap-stands-for-a-later-event.md)
 - [A healthy standby caused gaps](standby-makes-false-gaps.md)
 - [A host kept no dead letters, and waiting records raised no alert](host-keeps-no-dead-letters.md)
+- [A host with a fast clock brought back an old event](fast-host-brings-back-an-old-event.md)
 - [A join brought back a deleted station](join-brings-back-a-deleted-station.md)
 - [A lagging standby brought back an old position](standby-brings-back-an-old-position.md)
 - [A large message on a slow line stopped the MQTT bridge](large-mqtt-message-on-slow-line-stops-the-bridge.md)
@@ -38,7 +40,9 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A record that never acted could still be answered `duplicate`](new-record-passes-for-duplicate.md)
 - [A record that was given up was answered `duplicate`](given-up-record-answered-duplicate.md)
 - [A record that was listed as skipped was delivered by the next bridge](skipped-record-is-delivered-after-restart.md)
+- [A refused event came late from a new disk](refused-event-comes-late-from-a-new-disk.md)
 - [A repeated bounce acted twice](repeated-equal-events-act-twice.md)
+- [A repeated copy doubled a trip](repeated-untimed-copy-doubles-a-trip.md)
 - [A replaced MQTT bridge passed waiting messages](replaced-mqtt-bridge-passes-waiting-messages.md)
 - [A replay of Kafka made dead letters if its timestamps were out of order](unordered-timestamps-make-dead-letters.md)
 - [A replay told of only the last 16 jumps](replay-forgets-all-but-16-jumps.md)
@@ -48,6 +52,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A restarted counter's messages left no dead letter if they had waited on disk](restarted-counter-on-disk-leaves-no-dead-letter.md)
 - [A restarted device's event passed its earlier one](restarted-device-passes-its-waiting-events.md)
 - [A restarted device's events passed its old ones](device-restart-reorders-mqtt-backlog.md)
+- [A restore's gap kept a host from draining](restore-blocks-drain.md)
 - [A retired agent's home said that a handled event had never acted](retired-agent-denies-standbys-event.md)
 - [A retrying source ended records unsettled when its client was full](retrying-source-gives-up-when-client-is-full.md)
 - [A rewind hid that Kafka had cut its log](rewind-hides-cut-kafka-log.md)
@@ -62,9 +67,11 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A source's new name passed its old name's spilled records](new-source-passes-spilled-old-one.md)
 - [A source's old time lowered a hopping agent's cap](old-source-time-lowers-the-cap.md)
 - [A spare host doubled spooled events](spare-host-doubles-spooled-events.md)
+- [A spare that delivered nothing left no gap](spare-that-delivered-nothing-leaves-no-gap.md)
 - [A standby brought events out of order](standby-reorders-a-ticks-events.md)
 - [A standby doubled every spooled event](standby-doubles-every-spooled-event.md)
 - [A standby hid the loss of a host's events](standby-hides-a-lost-hosts-events.md)
+- [A standby went on without a gap](standby-goes-on-without-a-gap.md)
 - [A station of an unknown host was never dialled](station-of-unknown-host-is-never-dialled.md)
 - [A stopped MQTT bridge reported a gap](stopped-mqtt-bridge-reports-a-gap.md)
 - [A topic that was made anew while the bridge was stopped gave no gap](topic-made-anew-while-away-is-no-gap.md)
@@ -84,6 +91,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [An event that could not be compared acted twice](returning-host-doubles-its-last-events.md)
 - [An event that the disk had refused came after later ones](refused-event-comes-after-later-ones.md)
 - [An event that two hosts reported acted twice](event-from-two-hosts-acts-twice.md)
+- [An interrogation between two reports doubled a trip](interrogation-between-two-copies-doubles-a-trip.md)
 - [An interrogation hid a repeat from a restart](interrogation-hides-a-repeat-from-a-restart.md)
 - [An invalid record let the next pass an unsettled one](invalid-record-lets-later-one-pass.md)
 - [An offset that was held back hid a cut of Kafka's log](held-offset-hides-cut-kafka-log.md)
@@ -103,6 +111,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [Expired offsets hid a gap](expired-offsets-hide-a-gap.md)
 - [Failing syncs stranded spooled events](failing-syncs-strand-spooled-events.md)
 - [Forgetting a spool dropped later events](forgetting-a-spool-drops-later-events.md)
+- [Going back to 0.7.0 stopped a spool](way-back-stops-spool.md)
 - [Half-written events acted twice](half-written-events-act-twice.md)
 - [Large records on a bridge's disk still stopped their Kafka partition](large-records-on-disk-stop-their-partition.md)
 - [Large spooled events filled a thin line](large-spooled-events-fill-thin-line.md)

@@ -12,4 +12,4 @@
 
 **Cost.** One method of the API. For about 30 s after a restart, a new change that equals such a report is a gap.
 
-**What is left.** See [the table](../../repeats.md#what-is-left).
+The cases that it left have [a fix of their own](second-report-acts-at-a-spare.md).

@@ -159,7 +159,8 @@ class ModbusAnswersTest {
     @Test
     void deadUnitsKeepNoNeighbourFromItsTurnAndThenLetItPass() throws IOException, InterruptedException {
         gateway.setSoTimeout(20_000);
-        List<Connector> dead = IntStream.range(2, 8).mapToObj(unit -> open(unit, 1_000)).toList();
+        List<Connector> dead =
+                IntStream.range(2, 8).mapToObj(unit -> open(unit, 1_000)).toList();
         Connector sound = open(1, 30_000);
 
         assertThat(deadUnitsAhead(dead, sound)).isPositive();

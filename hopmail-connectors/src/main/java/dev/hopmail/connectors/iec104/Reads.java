@@ -65,7 +65,8 @@ final class Reads {
                         || interrogations.finished() > read.outdated())) {
             read.result().complete(Connector.Value.of(latest.value()));
         } else if (read.query().late()
-                || System.nanoTime() - read.sinceNanos() > 2 * station.timers().t1().toNanos()) {
+                || System.nanoTime() - read.sinceNanos()
+                        > 2 * station.timers().t1().toNanos()) {
             read.result().completeExceptionally(unanswered());
         }
         return read.result().isDone();

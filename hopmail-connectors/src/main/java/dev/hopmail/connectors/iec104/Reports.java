@@ -46,9 +46,7 @@ final class Reports {
     /** Whether the last interrogation may have passed that event in the station's buffer. Neither its time nor a pause shows that it did not. */
     private boolean mayBeOlder(PointValue event, int cause) {
         Latest answer = interrogated.get(event.point());
-        return answer != null
-                && !Events.isCyclic(cause)
-                && !Events.sayTheSame(answer.value(), event);
+        return answer != null && !Events.isCyclic(cause) && !Events.sayTheSame(answer.value(), event);
     }
 
     /** Whether the station leaves that point out of its interrogations. */

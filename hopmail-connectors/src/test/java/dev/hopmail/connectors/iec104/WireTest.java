@@ -264,7 +264,10 @@ final class WireTest {
             var second = station.bench.connector.read(Bench.command("s1", "", () -> false));
             assertThat(station.request()).isEqualTo(INTERROGATION);
             station.say(answer("shown-open"));
-            assertThat(Objects.requireNonNull(second.join().payload()).as(PointValue.class).off()).isTrue();
+            assertThat(Objects.requireNonNull(second.join().payload())
+                            .as(PointValue.class)
+                            .off())
+                    .isTrue();
         }
     }
 

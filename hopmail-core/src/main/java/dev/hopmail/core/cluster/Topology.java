@@ -27,6 +27,7 @@ public final class Topology {
 
     /** Null until any thread has asked. */
     private volatile @Nullable Map<String, List<CreationGrant>> grantsBySender;
+
     private volatile @Nullable Set<String> grantedSources;
 
     /** By depot, a version from which on nothing has changed that all of its hosts are told. */

@@ -78,7 +78,14 @@ final class Inlets {
     private boolean ended;
     private volatile boolean stopping;
 
-    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk, DepotClock clock, BooleanSupplier inSession, long boot) {
+    Inlets(
+            Env env,
+            String host,
+            Map<String, Connector> connectors,
+            SpoolDisk disk,
+            DepotClock clock,
+            BooleanSupplier inSession,
+            long boot) {
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);

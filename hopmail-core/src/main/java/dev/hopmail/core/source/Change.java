@@ -49,6 +49,10 @@ public final class Change {
     /** Whether they may be one change's two reports, which two processes have taken. */
     static boolean mayBeOne(long first, long second) {
         long unlike = first ^ second;
-        return ((unlike & DIGEST) == 0 || !hasDigest(first)) && (second & TWOFOLD) != 0 && (unlike & TIMED) != 0 && (unlike & PROCESS) != 0 && isYoung(first | second);
+        return ((unlike & DIGEST) == 0 || !hasDigest(first))
+                && (second & TWOFOLD) != 0
+                && (unlike & TIMED) != 0
+                && (unlike & PROCESS) != 0
+                && isYoung(first | second);
     }
 }

@@ -37,8 +37,22 @@ public record EventTail(
         List<Reporter> reporters,
         RecentChanges changes,
         Refusals refusals) {
-    public static final EventTail NONE =
-            new EventTail(new long[0], 0, List.of(new ChunkEnd(0, 0)), 0, 0, 0, 0, 0, "", 0, false, 0, List.of(), RecentChanges.NONE, Refusals.NONE);
+    public static final EventTail NONE = new EventTail(
+            new long[0],
+            0,
+            List.of(new ChunkEnd(0, 0)),
+            0,
+            0,
+            0,
+            0,
+            0,
+            "",
+            0,
+            false,
+            0,
+            List.of(),
+            RecentChanges.NONE,
+            Refusals.NONE);
 
     private static final int OBJECT_BYTES = 160;
 
@@ -87,7 +101,9 @@ public record EventTail(
             long holeMicros) {}
 
     long bytes() {
-        long bytes = 2 * OBJECT_BYTES + 3L * untimedHost.length() + (long) Long.BYTES * (entries.length + changes.pairs().length + 4L * chunks.size());
+        long bytes = 2 * OBJECT_BYTES
+                + 3L * untimedHost.length()
+                + (long) Long.BYTES * (entries.length + changes.pairs().length + 4L * chunks.size());
         for (Reporter reporter : reporters) {
             bytes += OBJECT_BYTES + 3L * (reporter.host.length() + reporter.boot.length());
         }

@@ -18,7 +18,14 @@ import java.util.stream.Stream;
  * @param rewired the highest of that host's {@link Declaration#rewired}
  */
 @Since(9)
-public record Feeder(String host, boolean standby, List<String> beside, long takenMicros, long aheadMicros, boolean inherited, long rewired) {
+public record Feeder(
+        String host,
+        boolean standby,
+        List<String> beside,
+        long takenMicros,
+        long aheadMicros,
+        boolean inherited,
+        long rewired) {
     public static final Feeder NONE = new Feeder("", false, List.of(), 0, 0, false, 0);
 
     /** Hosts keep their time close to the servers'. */
@@ -37,11 +44,13 @@ public record Feeder(String host, boolean standby, List<String> beside, long tak
     /** From the first record that the host brings. */
     public Feeder fedBy(String next, boolean itsStandby, long itsRewired) {
         if (host.equals(next) && standby == itsStandby) {
-            return new Feeder(host, standby, beside, takenMicros, aheadMicros, inherited, Math.max(rewired, itsRewired));
+            return new Feeder(
+                    host, standby, beside, takenMicros, aheadMicros, inherited, Math.max(rewired, itsRewired));
         }
         List<String> rest = new ArrayList<>(handsOverTo(next, itsStandby) ? beside : hosts());
         rest.remove(next);
-        return new Feeder(next, itsStandby, List.copyOf(rest), takenMicros, aheadMicros, !standby && !itsStandby, itsRewired);
+        return new Feeder(
+                next, itsStandby, List.copyOf(rest), takenMicros, aheadMicros, !standby && !itsStandby, itsRewired);
     }
 
     /** Those of whose removal the agent must hear. */

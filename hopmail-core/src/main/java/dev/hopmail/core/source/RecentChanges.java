@@ -20,7 +20,8 @@ public record RecentChanges(long[] pairs) {
     boolean mayHave(Sighting event, int tag) {
         for (int i = firstKept(event); event.change() != Change.NONE && i < pairs.length; i += 2) {
             // Under another boot its spool may be an old copy, or have lost its files.
-            boolean mayRepeat = event.atStart() && (pairs[i + 1] & TAG_MASK) != tag && Change.areAlike(pairs[i], event.change());
+            boolean mayRepeat =
+                    event.atStart() && (pairs[i + 1] & TAG_MASK) != tag && Change.areAlike(pairs[i], event.change());
             if (mayRepeat || Change.mayBeOne(pairs[i], event.change())) {
                 return true;
             }

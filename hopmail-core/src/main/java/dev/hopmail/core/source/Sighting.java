@@ -13,7 +13,8 @@ import dev.hopmail.core.codec.Since;
  * @param checked whether servers' clocks bear {@code takenMicros} out. They may not if the host was cut off
  */
 @Since(9)
-public record Sighting(long digest, long takenMicros, Sort sort, long aheadMicros, long change, boolean opens, boolean checked) {
+public record Sighting(
+        long digest, long takenMicros, Sort sort, long aheadMicros, long change, boolean opens, boolean checked) {
     public static final Sighting OF_REFUSAL = new Sighting(0, 0, Sort.REFUSAL, 0, Change.NONE, false, false);
 
     /** The order is part of the wire format. */

@@ -286,8 +286,10 @@ public final class TailMatcher {
     /** Whether an event from a connection's start may repeat one that its own spool does not know, and that the tail lacks. */
     private boolean mayRepeatUnseen(Sighting event) {
         // A station may send a change without a time, and later with one.
-        boolean mayBeCopy =
-                !Change.hasDigest(event.change()) && untimedByAnother() && micros >= untimedMicros - LAG_MICROS && micros <= untimedMicros + SKEW_MICROS;
+        boolean mayBeCopy = !Change.hasDigest(event.change())
+                && untimedByAnother()
+                && micros >= untimedMicros - LAG_MICROS
+                && micros <= untimedMicros + SKEW_MICROS;
         return mayBeCopy || (isOfDroppedTime() && micros <= inheritedMicros);
     }
 

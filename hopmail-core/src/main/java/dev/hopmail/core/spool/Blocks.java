@@ -43,7 +43,10 @@ final class Blocks {
     static byte[] frame(String file, ByteBuffer preface, ByteBuffer filled) {
         byte[] first = frame(file + PREFACE, preface);
         byte[] second = frame(file, filled);
-        return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
     }
 
     static <T> Scan<T> scan(String file, byte[] bytes, Function<ByteBuffer, T> decoder) {

@@ -352,19 +352,26 @@ public final class EventSpool {
         private SpooledEvent stamped(
                 SpooledEvent record, @Nullable DeviceConnection line, @Nullable LongUnaryOperator digestAt) {
             long change = Change.NONE;
-            boolean young = line != null && (record.kind().isEarly() || line.isYoung(context.env().nanos()));
+            boolean young = line != null
+                    && (record.kind().isEarly() || line.isYoung(context.env().nanos()));
             if (digestAt != null) {
-                change = Change.of(digestAt.applyAsLong(0), context.process(), young, record.kind().isTimed());
+                change = Change.of(
+                        digestAt.applyAsLong(0),
+                        context.process(),
+                        young,
+                        record.kind().isTimed());
             } else if (record.kind().isUntimed()) {
                 change = Change.ofSingle(record.digest(), context.process(), young);
             }
-            return record.stamped(new SpooledEvent.Stamp(change, false, context.clock().isChecked()));
+            return record.stamped(
+                    new SpooledEvent.Stamp(change, false, context.clock().isChecked()));
         }
 
         private CompletableFuture<Void> hand(
                 SpooledEvent record, @Nullable DeviceConnection line, @Nullable LongUnaryOperator digestAt) {
             CompletableFuture<Void> synced = new CompletableFuture<>();
-            return handOver.test(() -> offer(new Offer(ended ? record : stamped(record, line, digestAt), line, digestAt, synced)))
+            return handOver.test(() ->
+                            offer(new Offer(ended ? record : stamped(record, line, digestAt), line, digestAt, synced)))
                     ? synced.copy()
                     : CompletableFuture.failedFuture(stopped());
         }

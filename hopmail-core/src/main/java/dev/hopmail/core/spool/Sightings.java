@@ -71,7 +71,8 @@ final class Sightings {
         }
         try {
             PointValue timed = payload.as(PointValue.class);
-            PointValue untimed = new PointValue(timed.point(), timed.value(), timed.flaws(), null, timed.interrogated());
+            PointValue untimed =
+                    new PointValue(timed.point(), timed.value(), timed.flaws(), null, timed.interrogated());
             return SpooledEvent.digestOf(0, Payload.of(untimed));
         } catch (RuntimeException _) {
             // A connector's bytes must not stop the spool.

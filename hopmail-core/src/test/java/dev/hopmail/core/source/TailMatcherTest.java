@@ -34,7 +34,14 @@ class TailMatcherTest {
                 heard.add("gap");
             } else {
                 long digest = what.hashCode() * 0x9E3779B97F4A7C15L;
-                Sighting event = new Sighting(digest, clocks.getOrDefault(host, NOW_MICROS), Sighting.Sort.TIMED, 0, Change.NONE, false, true);
+                Sighting event = new Sighting(
+                        digest,
+                        clocks.getOrDefault(host, NOW_MICROS),
+                        Sighting.Sort.TIMED,
+                        0,
+                        Change.NONE,
+                        false,
+                        true);
                 switch (matcher.judge(event, Long.parseLong(what.split("@", -1)[1]), NOW_MICROS, false)) {
                     case NEW -> heard.add(what);
                     case NEW_AFTER_GAP -> heard.addAll(List.of("gap", what));

@@ -15,7 +15,15 @@ final class BlocksTest {
 
     private final List<SpooledEvent> events = IntStream.range(0, 20)
             .mapToObj(i -> new SpooledEvent(
-                    SpooledEvent.Kind.EVENT, 7, i, 1_000 + i, 5, new QueueName("rtü", "a"), "", Payload.of("e" + i), new SpooledEvent.Stamp(i, i == 0, i > 5)))
+                    SpooledEvent.Kind.EVENT,
+                    7,
+                    i,
+                    1_000 + i,
+                    5,
+                    new QueueName("rtü", "a"),
+                    "",
+                    Payload.of("e" + i),
+                    new SpooledEvent.Stamp(i, i == 0, i > 5)))
             .toList();
 
     private byte[] file() {
@@ -27,8 +35,7 @@ final class BlocksTest {
     @Test
     void aFileIsReadBackUnderItsOwnNameOnly() {
         assertThat(SpooledEvent.scan(FILE, file())).isEqualTo(new Blocks.Scan<>(events, false));
-        assertThat(SpooledEvent.scan("queue.1.events", file()).items())
-                .isEmpty();
+        assertThat(SpooledEvent.scan("queue.1.events", file()).items()).isEmpty();
     }
 
     private static SpooledEvent withoutPreface(SpooledEvent event) {
@@ -51,12 +58,13 @@ final class BlocksTest {
             assertThat(scan.items().stream().filter(event -> event.stamp() != null))
                     .hasSize(events.size() - 1)
                     .isSubsetOf(events);
-            assertThat(scan.items()).map(BlocksTest::withoutPreface).doesNotHaveDuplicates()
+            assertThat(scan.items())
+                    .map(BlocksTest::withoutPreface)
+                    .doesNotHaveDuplicates()
                     .isSubsetOf(events.stream().map(BlocksTest::withoutPreface).toList());
 
             byte[] torn = Arrays.copyOf(Arrays.copyOf(file(), random.nextInt(bytes.length)), bytes.length);
-            List<SpooledEvent> kept =
-                    SpooledEvent.scan(FILE, torn).items();
+            List<SpooledEvent> kept = SpooledEvent.scan(FILE, torn).items();
             assertThat(kept).isEqualTo(events.subList(0, kept.size()));
         }
     }

@@ -78,7 +78,8 @@ final class Master implements Connector {
         }
         for (; sent < station.events.size() && underWay.size() < WINDOW; sent++) {
             Station.Event event = station.events.get(sent);
-            boolean echo = event.point() < 0 && !firstReports.computeIfAbsent(event.point(), _ -> event).equals(event);
+            boolean echo = event.point() < 0
+                    && !firstReports.computeIfAbsent(event.point(), _ -> event).equals(event);
             CompletableFuture<Void> kept = echo
                     ? CompletableFuture.completedFuture(null)
                     : event.point() < 0

@@ -83,7 +83,8 @@ final class Station {
     void changeTwice(boolean timedFirst) {
         Event timed = new Event(-1 - events.size(), true, FIRST_MILLIS + world.now() / World.MILLI);
         events.add(timedFirst ? timed : timed.at(null));
-        world.after(dice.anyScale(World.MILLI, 4 * World.SECOND), () -> events.add(timedFirst ? timed.at(null) : timed));
+        world.after(
+                dice.anyScale(World.MILLI, 4 * World.SECOND), () -> events.add(timedFirst ? timed.at(null) : timed));
     }
 
     /** Adds an event that equals no other. */

@@ -42,7 +42,10 @@ final class SpooledLetters {
 
     private Feeder fedFromHere() {
         return Objects.requireNonNullElse(feeder, Feeder.NONE)
-                .fedBy(host(), ingest.declaration().standby(), ingest.declaration().rewired());
+                .fedBy(
+                        host(),
+                        ingest.declaration().standby(),
+                        ingest.declaration().rewired());
     }
 
     /** Null for a spool's notice. */
@@ -64,9 +67,9 @@ final class SpooledLetters {
             return null;
         }
         boolean moved = feeder != null
-                && (feeder.handsOverTo(host(), ingest.declaration().standby()) || feeder.returnsTo(host(), ingest.declaration().rewired()));
-        feeder =
-                sighting == null ? fedFromHere() : fedFromHere().delivered(sighting, nowMicros);
+                && (feeder.handsOverTo(host(), ingest.declaration().standby())
+                        || feeder.returnsTo(host(), ingest.declaration().rewired()));
+        feeder = sighting == null ? fedFromHere() : fedFromHere().delivered(sighting, nowMicros);
         if (!moved && !gapDue) {
             return null;
         }
@@ -125,7 +128,8 @@ final class SpooledLetters {
             }
             return letter.payload();
         }
-        boolean shared = feeder != null && (ingest.declaration().shared() || ingest.declaration().standby());
+        boolean shared = feeder != null
+                && (ingest.declaration().shared() || ingest.declaration().standby());
         TailMatcher.Verdict verdict = matcher().judge(sighting, letter.micros(), nowMicros, shared);
         gapDue = verdict == TailMatcher.Verdict.NEW_AFTER_GAP;
         return switch (verdict) {

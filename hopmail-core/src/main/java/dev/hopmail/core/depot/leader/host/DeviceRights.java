@@ -105,8 +105,11 @@ public final class DeviceRights {
                 CALL_BYTES + ingest.bytes(),
                 context.env().nanos(),
                 finding -> {
-                    Declaration marked = DeviceNames.isOfSpool(ingest.source()) ? declared.wired(leftAt(claim), hasStandby(claim.device())) : declared;
-                    pass.accept(!opens || finding.vouchesFor(declared.life()) ? marked : marked.inLife(SpoolLife.DOUBTED));
+                    Declaration marked = DeviceNames.isOfSpool(ingest.source())
+                            ? declared.wired(leftAt(claim), hasStandby(claim.device()))
+                            : declared;
+                    pass.accept(
+                            !opens || finding.vouchesFor(declared.life()) ? marked : marked.inLife(SpoolLife.DOUBTED));
                 },
                 refusal -> desk.refuse(ticket, refusal.problem(), refusal.detail())));
     }
