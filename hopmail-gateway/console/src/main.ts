@@ -77,7 +77,8 @@ function health(status: Status, { trouble, cause }: Feed): HTMLElement {
   if (status.groups.some((group) => group.health === "stalled")) {
     return badge("stalled", "A group is stalled");
   }
-  return status.alerts.length ? badge("degraded", "Needs attention") : badge("healthy", "Healthy");
+  const needed = status.alertCount > status.alerts.length || status.alerts.some(({ kind }) => kind !== "rejected");
+  return needed ? badge("degraded", "Needs attention") : badge("healthy", "Healthy");
 }
 
 /** Only a server's console has sign-on. That of "hopmail console" is plain HTTP on loopback. */

@@ -39,6 +39,14 @@ public final class BlackBox {
     private static final int AGENT = 40;
     private static final int KEY = AGENT + Character.BYTES * (1 + MOST_CHARS);
 
+    /** What {@link TimeShares} has measured of a running handler's agent. */
+    enum Share {
+        UNMEASURED,
+        /** A crash with another cause could well have come in one of its turns. */
+        LARGE,
+        SMALL
+    }
+
     private final ByteBuffer memory;
     private final List<HostFrame.Crashed> lastCrash;
     private final AtomicIntegerArray taken = new AtomicIntegerArray(2 * SLOTS);
@@ -89,7 +97,7 @@ public final class BlackBox {
     }
 
     /** For a handler that has begun and not ended. */
-    void note(int at, Crash.Share share) {
+    void note(int at, Share share) {
         if (at != UNNOTED) {
             memory.put(at + SHARE, (byte) share.ordinal());
         }
@@ -156,25 +164,25 @@ public final class BlackBox {
                     String agent = begun.getKey();
                     Integer at = handlers.get(agent);
                     boolean attempt = attempts.contains(agent);
-                    boolean othersAttempt = attempts.size() > (attempt ? 1 : 0);
+                    Share share = at == null ? Share.UNMEASURED : share(saved, at);
+                    boolean othersAttempt = attempts.size() > (attempt ? 1 : 0) && share != Share.SMALL;
                     return new HostFrame.Crashed(
                             agent,
                             new Crash(
                                     boot,
                                     begun.getValue(),
                                     at == null ? null : input(saved, at),
-                                    handlers.size() > (at == null ? 0 : 1),
+                                    handlers.size() > (at == null ? 0 : 1) || share == Share.LARGE,
                                     at != null && saved.get(at + SINGLED_OUT) == 1,
                                     attempt,
                                     othersAttempt,
-                                    at == null ? 0 : saved.getLong(at + CANARY),
-                                    at == null ? Crash.Share.UNMEASURED : share(saved, at)));
+                                    at == null ? 0 : saved.getLong(at + CANARY)));
                 })
                 .toList();
     }
 
-    private static Crash.Share share(ByteBuffer saved, int at) {
-        Crash.Share[] shares = Crash.Share.values();
+    private static Share share(ByteBuffer saved, int at) {
+        Share[] shares = Share.values();
         return shares[Math.floorMod(saved.get(at + SHARE), shares.length)];
     }
 

@@ -7,7 +7,6 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
@@ -99,7 +98,7 @@ final class Job implements Handlers.Task {
     private long seenAt;
     private long withoutCoreThen;
     // Guarded by this job, and used only if it runs apart.
-    private Crash.Share share = Crash.Share.UNMEASURED;
+    private BlackBox.Share share = BlackBox.Share.UNMEASURED;
     private int notedAt = BlackBox.UNNOTED;
 
     Job(Guest guest, Steps steps, HostContext context, Listener listener) {
@@ -224,7 +223,7 @@ final class Job implements Handlers.Task {
         }
     }
 
-    synchronized void noteShare(Crash.Share now) {
+    synchronized void noteShare(BlackBox.Share now) {
         share = now;
         context.box().note(notedAt, share);
     }

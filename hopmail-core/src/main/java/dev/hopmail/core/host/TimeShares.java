@@ -2,7 +2,6 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Caution;
-import dev.hopmail.core.uplink.Crash;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -37,9 +36,9 @@ final class TimeShares {
         });
         use.began = now;
         long spareNanos = (now - use.since) / PARTS - use.busyNanos;
-        job.noteShare(spareNanos > 0 ? Crash.Share.SMALL : Crash.Share.LARGE);
+        job.noteShare(spareNanos > 0 ? BlackBox.Share.SMALL : BlackBox.Share.LARGE);
         if (spareNanos > 0) {
-            env.schedule(Math.min(spareNanos, LONGEST_NANOS), () -> job.noteShare(Crash.Share.LARGE));
+            env.schedule(Math.min(spareNanos, LONGEST_NANOS), () -> job.noteShare(BlackBox.Share.LARGE));
         }
     }
 

@@ -9,7 +9,7 @@ public enum Caution {
     ANNOUNCED,
     /** Announced, and while no other announced turn runs. */
     ALONE,
-    /** The same, for one that crashes have found beside other work. Its host notes its {@link Crash.Share}. */
+    /** The same, for one that crashes have found beside other work. Its host measures what share of the time it takes. */
     @Since(9)
     APART
 }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.uplink;
 
-import dev.hopmail.core.codec.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * @param boot that process's
  * @param micros when that work began, or 0 if that was below {@link #LEVEL}, where the loss itself was counted
  * @param input what its handler was running on, if one was
- * @param othersHandler another agent's was running
+ * @param othersHandler another agent's was running. Also if this one ran under {@link Caution#APART} for a large share of the time
  * @param singledOut its handler ran under {@link Caution#ALONE}
  * @param attempt a connector had one of its commands or reads
- * @param othersAttempt a connector had another agent's
+ * @param othersAttempt a connector had another agent's, unless this handler ran apart for a small share of the time
  * @param canary the id of the one that was in force, or 0
  */
 public record Crash(
@@ -23,25 +22,11 @@ public record Crash(
         boolean singledOut,
         boolean attempt,
         boolean othersAttempt,
-        long canary,
-        @Since(9) Share share) {
+        long canary) {
     public static final int LEVEL = 7;
 
-    /** How much of its host's time the turns of an agent had taken, while it ran under {@link Caution#APART}. */
-    public enum Share {
-        UNMEASURED,
-        /** A crash with another cause could well have come in one. */
-        LARGE,
-        SMALL
-    }
-
-    /** Whether it is evidence against the agent's handlers. */
-    public boolean pointsAtHandler() {
-        return share == Share.UNMEASURED ? onlyHandler() : input != null && share == Share.SMALL && !othersHandler;
-    }
-
     /** Whether its handler was running, and nothing for another agent. */
-    private boolean onlyHandler() {
+    public boolean onlyHandler() {
         return input != null && !othersHandler && !othersAttempt;
     }
 }

@@ -126,7 +126,7 @@ final class BlameRules {
                 .after(crash, struck ? input : null, rules.micros, Feature.SHARED_BLAME.existsAt(rules.format));
         agent.health = agent.health.with(deaths);
         if (input != null && !agent.health.isPaused()) {
-            if ((struck && deaths.inputsEndHosts(crash)) || (crash.pointsAtHandler() && deaths.handlersEndHosts())) {
+            if ((struck && deaths.inputsEndHosts(crash)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
                 agent.health = agent.health
                         .afterEndingHost(input, "its host died again and again, of a halt, a crash or a full heap")
                         .blaming(crash.canary());

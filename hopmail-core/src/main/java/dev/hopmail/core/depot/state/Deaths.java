@@ -61,7 +61,6 @@ public record Deaths(
     /**
      * A {@link Crash}, with when it was heard of. With {@link #NO_BOOT}, all before then that are yet to be heard of.
      *
-     * @param onlyHandler it {@linkplain Crash#pointsAtHandler points at the agent's handlers}
      * @param shared its handler was running, beside other work or while it was kept apart from that
      * @param struck what its handler was running on, if it was singled out, until that has passed or is gone
      */
@@ -187,11 +186,9 @@ public record Deaths(
     }
 
     Deaths after(Crash crash, @Nullable Input struck, long micros, boolean mayShare) {
-        boolean shared = mayShare
-                && crash.input() != null
-                && (!crash.pointsAtHandler() || crash.share() != Crash.Share.UNMEASURED);
+        boolean shared = mayShare && crash.input() != null && (!crash.onlyHandler() || caution() == Caution.APART);
         return with(
-                new Witnessed(crash.boot(), micros, crash.pointsAtHandler(), crash.attempt(), struck, shared),
+                new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt(), struck, shared),
                 crash.input() != null);
     }
 
