@@ -110,3 +110,7 @@ Their author made these changes, and nobody else has read them yet.
 | `SpoolTest`, a second report after a restart | It demanded that a copy act twice after 1 s of a connection, which was the bug. The connection now lasts 310 s first |
 | `BlocksTest` | Damage to a preface leaves its record readable as at level 8. All other records must still be whole |
 | `WireTest`, three tests of reads | A read in doubt now waits, where it failed and was tried again. They check that same read's value |
+
+## Questions and timers
+
+`caught-wait-limit-pauses-agent` reached the limit on timers with the questions of an earlier turn, which [no longer count](bugs/mail/question-for-each-waiting-message-pauses-agent.md). It now asks all 10,001 in one turn, and demands the same. It wants a second reader.

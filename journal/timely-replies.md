@@ -25,10 +25,11 @@ Plain mail costs a look at the first byte of its kind. A late reply stops nothin
 
 ## What tails still weaken
 
-0.7.0 weakened three promises to fit [tails](../docs/internals/tails.md). None has been restored, and none was tried.
+K57 listed four promises that 0.7.0 had weakened, three of them to fit [tails](../docs/internals/tails.md). One holds after all. The others were judged by reading, and no change was built.
 
-| Weaker promise | Why it stays |
+| Weaker promise | Verdict |
 |---|---|
-| Outcomes and returned mail can pass earlier messages after a hop | In order, a command's outcome would wait for another depot, which may have no majority |
-| A repeat of a message in a tail can be `too-old` | The answer is a refusal to judge, and never a second effect |
-| A salvage can lose a surviving agent's mail | That mail lay only in the lost depot. The salvage names it before it asks for consent |
+| A repeat of a message in a tail is `too-old`, even among its lane's last 256 | It holds. Those 256 slots always travel (`TailsTest.eachOfALanesLastMessagesCanBeRepeatedWhileItLiesInATail`). Older numbers were never promised |
+| Outcomes and returned mail can pass earlier messages after a hop | It stays. 0.6.0 promised order only among one sender's messages, and that holds. To keep more, either the whole mailbox travels, which [cost 16 times the bytes](mailbox-tails.md#figures), or an outcome waits for a depot that may have no majority. A procedure that has opened a breaker would then stop halfway |
+| A salvage can lose a surviving agent's mail, and an outage can delay it | It stays. A message that is to outlast its old depot must be copied before the hop commits, which is the same square. An agent fetches its whole tail after 10 s in one depot, and a salvage names the loss before it asks |
+| Every reboot gives an `EventGap` | It stays. A reboot [leaves no trace](spool.md#images-and-read-only-disks) of whether the disk went back, so the only other answer is silence about a real loss |

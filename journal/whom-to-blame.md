@@ -70,16 +70,22 @@ The line is at four crashes in which nothing ran for another agent.
 |---|---|
 | Run every agent that three crashes have named alone among suspects, to part a killer from a neighbour that is always at work | The killer beside a handler was paused. So were both sound agents of a leaking host (`CrashReportsTest.crashesThatBelongToNoHandlerPauseNeitherOfTwoBusyAgents`), since each crash then finds one alone. The killer beside commands still escaped |
 
-## What is impossible, and what is only open
+## From 0.8.0: killers that are never the only suspect
 
-These are the cases of `KnownBlameIssuesTest`. No small rule was found for any of them.
+`SharedBlameTest` has these cases, and the sound agents that each rule must spare. All begin at level 9.
 
-| Case | Verdict | Why |
+| Killer | Rule | Why a sound agent is spared |
 |---|---|---|
-| The only busy agent is paused for its host's leak | Impossible to end while a lone killer is paused | The two give the same reports, as above. A leak that only work feeds also stops whenever the agent waits |
-| A killer that succeeds at its second try, beside a handler that always runs | Open | The reports name both, so they cannot decide. Running each alone can, since a leak then strikes under both and a killer under one. The rule that was tried did not compare the two |
-| The same, beside commands | Open | Its neighbours' commands would have to wait during its turns, and they have deadlines |
-| Two killers on one host that leave no trace | Open | Their waits would have to be kept for the host, so that both rest at once and only one runs next |
-| A command or read that ends hosts and leaves no trace | Open | Its attempts already wait, but nothing records whether the host outlived each wait. That needs a new count in the agent's state |
+| Two on one host that leave no trace | A loss during a wait no longer clears an agent if it came in another suspect's announced turn | Each wait excuses at most eight. A host that is lost less often than that seldom meets five first turns in a row |
+| A command or read that leaves no trace | The eighth lost attempt pauses its agent, if the last four each came first after a wait that cost no host | Those waits add up to ten minutes, as a handler's do |
+| One that passes at its second try, beside handlers or commands | After three such crashes it runs apart from other suspects. A crash in its turn then counts if its turns took under an eighth of the time | Four crashes with another cause all meet such turns once in 4,096 times, and a loss while it is idle starts the count again |
 
-In the last two no rule can be sure, since a power cut at those moments looks the same. One could only make a wrong pause as unlikely as it is for one handler.
+The earlier attempt ran suspects alone and counted every crash that found one. A leak always finds one of two busy agents, so such a crash says nothing unless the turn was an unlikely moment for it.
+
+## What is impossible
+
+| Case | Why |
+|---|---|
+| To spare the only busy agent for its host's leak, while a lone killer is paused (`KnownBlameIssuesTest`) | The two give the same reports, as above. A leak that only work feeds also stops whenever the agent waits |
+| To pause a killer that passes at its second try and is busy much of the time, while busy neighbours on a leaking host are spared | A leak that happens to strike in that agent's turns gives the same reports. More crashes would only make that less likely: for an agent with 90% of the time, 79 in a row match the odds above |
+| To pause an agent whose inputs each end one host, leave no trace and then pass | Power cuts under a busy agent look the same, and no wait is followed by a relapse |

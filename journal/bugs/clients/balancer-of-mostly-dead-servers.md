@@ -10,4 +10,4 @@
 
 **Test.** `faults/clients/balancer-of-mostly-dead-servers`.
 
-**Cost.** A port that only hangs up takes the whole timeout to fail. A balancer that passes on a dead server's refusal is still given up after six.
+**Cost.** A port that only hangs up takes the whole timeout to fail. [A later fix](balancer-passes-on-refusals.md) covers refusals.

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing looked at a crash that was still waiting.
 
-**Fix.** Once the agent has arrived, `settle` waits for the crash, and fails the test if it does not come.
+**Fix.** Once the agent has arrived, `settle` waits for the crash, and fails the test if it does not come. The kit cannot tell when a test ends, so each read of a result also fails while a crash, a lost answer or a refusal has yet to happen. `crash` fails for a host that is down, and `restart` for one that is up.
 
-**Test.** `TestClusterTest.aHopThatPassesItsCrashFailsTheTest`.
+**Test.** `TestClusterTest.aHopThatPassesItsCrashFailsTheTest`, and the four tests after it.
 
-**Cost.** None. A test whose agent never hops at all still passes, since the kit cannot tell when a test has ended.
+**Cost.** A test must arrange a fault after its earlier reads. One that reads no result at all still passes.

@@ -10,4 +10,4 @@
 
 **Test.** `faults/clients/python-call-waits-out-frozen-server`.
 
-**Cost.** One handshake for each 2 s of a slow answer. Behind a balancer the handshake may reach another server, and the attempt then waits as before.
+**Cost.** One handshake for each 2 s of a slow answer. [A later fix](python-waits-out-frozen-server-behind-balancer.md) covers balancers.

@@ -11,4 +11,4 @@
 **Test.** `LostHostsTest.anAgentWhoseMessagesEachEndOneHostIsPaused`. The script halts the JVM, fills the heap and crashes in native code.
 
 **Cost.** A host starts a shell as it ends. An agent that is merely the only one at work each time that a too small heap runs out is paused too.
-A killer beside a handler that is always running still escapes (`KnownBlameIssuesTest`).
+[A later fix](killer-hides-beside-busy-neighbour.md) finds a killer beside other work.

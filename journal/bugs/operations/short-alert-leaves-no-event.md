@@ -12,4 +12,5 @@
 
 **Cost.** Three tests in each review, and a pass over the district's hosts twice a second.
 
-**What is left.** A depot's or a host's alert that falls between two of those looks (`soIsAHostsAlertOfAMoment`). These are worked out from many figures, and no one record begins them. No fix has been tried.
+**In 0.8.0 (K53).** The leader also looks in the tick in which it declares a host down, a host reports lost events or an unreachable device, or overload, held senders or a lack of memory begins. `soIsAHostsAlertOfAMoment` was expected to fail, and passes.
+The other alerts say that something has lasted too long. Each begins with the look that finds it, and any request for the status is such a look. The cost is a few comparisons in each tick, and two more events for each dead host.

@@ -10,4 +10,4 @@
 
 **Test.** `faults/values/deploy-keeps-awaited-steps`.
 
-**Cost.** Removing a step takes two deploys, and a rollback past a new step needs `--drop-steps`. A host that is two versions behind can still begin such a wait.
+**Cost.** Removing a step takes two deploys, and a rollback past a new step needs `--drop-steps`. [A later fix](deploy-misses-host-with-older-code.md) covers a host that is two versions behind.

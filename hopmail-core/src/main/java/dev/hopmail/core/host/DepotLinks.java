@@ -435,7 +435,7 @@ final class DepotLinks {
                 line.link != null && Feature.KNOWN_SPOOLS.existsAt(line.link.level())
                         ? backlogs.getAsLong()
                         : DeviceMask.NONE,
-                code.bundle());
+                line.link != null && Feature.KNOWN_BUNDLES.existsAt(line.link.level()) ? code.bundle() : 0);
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

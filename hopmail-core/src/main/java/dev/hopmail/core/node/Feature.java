@@ -41,6 +41,9 @@ public enum Feature {
     /** Hosts' deaths also count against an agent that is never their only suspect, and against a command. */
     SHARED_BLAME(9),
 
+    /** A host says which bundle it runs. */
+    KNOWN_BUNDLES(9),
+
     /** Sign-on's settings say since when they hold, and no older session counts. */
     DATED_SIGN_ON(9),
 

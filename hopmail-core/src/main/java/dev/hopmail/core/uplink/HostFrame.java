@@ -66,11 +66,6 @@ public sealed interface HostFrame extends Frame {
             @Since(9) long spooling,
             @Since(9) long bundle)
             implements HostFrame, Control, Testimony {
-        public Beat {
-            // Its sender does not ask for the link's level yet.
-            bundle = 0;
-        }
-
         public static final long INTERVAL_NANOS = 400_000_000;
         public static final int RESTING_BEATS = 9;
 
