@@ -59,5 +59,5 @@ A refusal is a third. It is true, it frees the device's line, and a new command 
 
 - Turns are by host. A command for a device's former host that starts or is retried after the device has moved takes no turns with those at its new host.
 - Behind a shared connector, agents of different districts do not take turns. That needs one group to hold a lock for the fleet.
-- An agent that is rescued to another depot keeps its device for 10 s, in which its outcome normally comes back. A new leader forgets that.
+
 - A depot that is cut from the roster does not call off an attempt that it has released already. A hold never came into force there, and says so.

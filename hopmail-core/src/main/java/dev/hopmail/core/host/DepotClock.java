@@ -86,11 +86,15 @@ final class DepotClock {
 
     /**
      * The time for deadlines. If even one member on another machine is as far ahead as the host's own clock, that may be
-     * the right one. From any thread.
+     * the right one. If the host's is behind most members', it is the latest that their answers allow. From any thread.
      */
     long latestMicros() {
         long own = env.micros();
-        return Math.max(corrected(own), Math.min(own, env.nanos() / 1_000 + furthestMicros + TOLERANCE_MICROS));
+        long base = env.nanos() / 1_000;
+        Lead lead = agreed;
+        return own < base + lead.leastMicros
+                ? base + lead.mostMicros
+                : Math.max(within(lead, own), Math.min(own, base + furthestMicros + TOLERANCE_MICROS));
     }
 
     /** The servers' time, without the tolerance. It is the host's own if their answers allow that. From any thread. */

@@ -18,6 +18,7 @@ import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -247,6 +248,21 @@ class DeclaredCommandsTest {
         grid.runSeconds(10);
 
         assertThat(grid.statuses()).containsExactly(EXPIRED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-25000, 1500, EXPIRED", "-700, 1500, EXPIRED", "-25000, 2500, CONFIRMED"})
+    void anInstantPassesOnTheLineToAHostWhoseClockIsBehind(int skewMillis, int allowedMillis, Outcome.Status status) {
+        grid.cluster.host("host-1").machine().skewClock(skewMillis * 1_000L);
+        grid.runSeconds(15);
+        Runnable arrive = grid.cluster.network().hold(frame -> frame instanceof DepotFrame.Perform);
+        Instant deadline = Instant.ofEpochMilli(SimMachine.trueMicros(grid.world) / 1_000 + allowedMillis);
+        grid.run(turn -> turn.effect(CLOSE.before(deadline)));
+        grid.runSeconds(1.9);
+        arrive.run();
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).containsExactly(status);
     }
 
     @Test
