@@ -7,11 +7,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,9 +29,7 @@ final class HoldTally {
 
     private final Map<String, Hold> holds = new LinkedHashMap<>();
 
-    // By group, made when they are first needed.
-    private final Map<Integer, AttemptIndex> attemptsAt = new HashMap<>();
-    private final Map<Integer, AttemptIndex> attemptsElsewhere = new HashMap<>();
+    private final CoveredAttempts attempts;
 
     /** Most holds wait for the same hosts, which may be thousands. */
     private final Map<Wait, List<String>> pendingHosts = new HashMap<>();
@@ -47,6 +42,7 @@ final class HoldTally {
         this.outrun = outrun;
         this.topology = topology;
         this.answers = answers;
+        this.attempts = new CoveredAttempts(topology, answers);
         this.depots = new TreeSet<>(groups);
         depots.addAll(topology.usedDepots());
         depots.remove(ClusterMap.ROSTER);
@@ -109,41 +105,12 @@ final class HoldTally {
                 Stream.concat(silent, wait.others().stream()).collect(Collectors.toCollection(TreeSet::new)));
     }
 
-    /** A depot speaks for an agent that has just left it too, and may not know that its attempt has been given up since. */
-    private static void merge(Set<HoldStatus.OpenAttempt> listed, List<HoldStatus.OpenAttempt> more) {
-        if (more.isEmpty()) {
-            return;
-        }
-        Set<List<String>> givenUpBefore = givenUp(listed);
-        Set<List<String>> givenUpNow = givenUp(more);
-        listed.removeIf(attempt -> isUnderWay(attempt) && givenUpNow.contains(placeOf(attempt)));
-        more.stream()
-                .filter(attempt -> !(isUnderWay(attempt) && givenUpBefore.contains(placeOf(attempt))))
-                .forEach(listed::add);
-    }
-
-    /** The commands and hosts that are listed, but with no attempt under way. */
-    private static Set<List<String>> givenUp(Collection<HoldStatus.OpenAttempt> attempts) {
-        Set<List<String>> places =
-                attempts.stream().map(HoldTally::placeOf).collect(Collectors.toCollection(HashSet::new));
-        attempts.stream().filter(HoldTally::isUnderWay).map(HoldTally::placeOf).forEach(places::remove);
-        return places;
-    }
-
-    private static List<String> placeOf(HoldStatus.OpenAttempt attempt) {
-        return List.of(attempt.command(), attempt.host());
-    }
-
-    private static boolean isUnderWay(HoldStatus.OpenAttempt attempt) {
-        return attempt.why().equals(HoldAnswer.UNDER_WAY);
-    }
-
     private HoldStatus statusOf(Hold hold) {
         HoldScope scope = hold.scope();
         List<Integer> without = new ArrayList<>();
         List<String> unsynced = new ArrayList<>();
         List<Integer> lacking = new ArrayList<>();
-        Set<HoldStatus.OpenAttempt> attempts = new LinkedHashSet<>();
+        List<Integer> having = new ArrayList<>();
         for (int depot : depots) {
             HoldAnswer.Aged aged = held.getOrDefault(depot, Map.of()).get(hold.id());
             if (aged == null) {
@@ -156,19 +123,7 @@ final class HoldTally {
             }
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
             waitedFor(standing, aged, topology).forEach(unsynced::add);
-            AttemptIndex open = attemptsAt.computeIfAbsent(depot, _ -> new AttemptIndex(topology, standing.attempts()));
-            merge(attempts, open.coveredBy(scope).toList());
-        }
-        if (!lacking.isEmpty()) {
-            Set<String> listed =
-                    attempts.stream().map(HoldStatus.OpenAttempt::command).collect(Collectors.toSet());
-            answers.entrySet().stream()
-                    .map(answer -> attemptsElsewhere.computeIfAbsent(
-                            answer.getKey(),
-                            _ -> new AttemptIndex(topology, answer.getValue().elsewhere())))
-                    .flatMap(open -> open.coveredBy(scope))
-                    .filter(attempt -> !listed.contains(attempt.command()))
-                    .forEach(attempts::add);
+            having.add(depot);
         }
         List<String> pending =
                 pendingHosts.computeIfAbsent(new Wait(scope.region(), scope.host(), without, unsynced), this::hostsOf);
@@ -178,6 +133,6 @@ final class HoldTally {
                 pending,
                 lacking,
                 held.getOrDefault(ClusterMap.ROSTER, Map.of()).containsKey(hold.id()),
-                List.copyOf(attempts));
+                attempts.of(scope, having, lacking.isEmpty()));
     }
 }

@@ -80,9 +80,12 @@ public final class HoldSet {
 
     /** Those that cover a device of that name at some host, the narrowest first. */
     public Stream<Hold> on(String device) {
-        return Stream.concat(
-                byDevice.getOrDefault(HoldScope.fold(device), List.of()).stream(),
-                byDevice.getOrDefault("", List.of()).stream());
+        return Stream.concat(naming(device), naming(""));
+    }
+
+    /** Those that name that device, or those that name none if it is empty. */
+    public Stream<Hold> naming(String device) {
+        return byDevice.getOrDefault(HoldScope.fold(device), List.of()).stream();
     }
 
     /** Those that cover some command of that host. */

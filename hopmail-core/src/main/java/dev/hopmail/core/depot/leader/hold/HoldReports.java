@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -89,6 +90,7 @@ final class HoldReports {
     /** About that hold, or about all for an empty id. */
     HoldAnswer.Standing standing(String id) {
         HoldSet asked = state.holds.book.active().only(id);
+        BiPredicate<String, String> covered = coverage(asked);
         List<Open> open = asked.isEmpty() ? List.of() : open();
         long now = context.env().nanos();
         Topology topology = context.topology();
@@ -99,13 +101,13 @@ final class HoldReports {
                         .map(hold -> new HoldAnswer.Aged(
                                 hold, (now - committedNanos.getOrDefault(hold.id(), ledNanos)) / 1_000))
                         .toList(),
-                asked.isEmpty() ? Map.of() : waitMicros(asked, open),
+                asked.isEmpty() ? Map.of() : waitMicros(covered, open),
                 open.stream()
                         .flatMap(HoldReports::attemptsOf)
-                        .filter(attempt -> covers(asked, attempt.host(), attempt.device()))
+                        .filter(attempt -> covered.test(attempt.host(), attempt.device()))
                         .distinct()
                         .toList(),
-                asked.isEmpty() ? List.of() : elsewhere(asked),
+                asked.isEmpty() ? List.of() : elsewhere(covered),
                 newestMap,
                 topology.usedDepots(),
                 state.holds.version());
@@ -125,12 +127,12 @@ final class HoldReports {
         return open;
     }
 
-    private List<HoldStatus.OpenAttempt> elsewhere(HoldSet asked) {
+    private List<HoldStatus.OpenAttempt> elsewhere(BiPredicate<String, String> covered) {
         return state.unknownOutcomes
                 .after("")
                 .filter(outcome -> !outcome.underWay()
                         && state.agent(outcome.agent()) == null
-                        && covers(asked, outcome.host(), outcome.device()))
+                        && covered.test(outcome.host(), outcome.device()))
                 .map(outcome -> new HoldStatus.OpenAttempt(
                         outcome.agent(),
                         outcome.id(),
@@ -141,11 +143,16 @@ final class HoldReports {
                 .toList();
     }
 
-    private boolean covers(HoldSet holds, String host, String device) {
-        return holds.on(device).anyMatch(hold -> context.topology().mayCover(hold.scope(), host));
+    /** By host and device. It searches the holds on places once for each host, and not for each attempt. */
+    private BiPredicate<String, String> coverage(HoldSet holds) {
+        Topology topology = context.topology();
+        Map<String, Boolean> whole = new HashMap<>();
+        return (host, device) -> whole.computeIfAbsent(
+                        host, _ -> holds.naming("").anyMatch(hold -> topology.mayCover(hold.scope(), host)))
+                || holds.naming(device).anyMatch(hold -> topology.mayCover(hold.scope(), host));
     }
 
-    private Map<String, Long> waitMicros(HoldSet asked, List<Open> open) {
+    private Map<String, Long> waitMicros(BiPredicate<String, String> covered, List<Open> open) {
         Map<String, Long> waits = new TreeMap<>();
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
             HostSession session = hosts.find(host.name());
@@ -157,7 +164,7 @@ final class HoldReports {
             Effects.Attempts attempts = each.effect().attempts();
             Holders.Holder holder = attempts.holders().latest();
             if (holder != null
-                    && covers(asked, holder.host(), each.effect().act().device())
+                    && covered.test(holder.host(), each.effect().act().device())
                     && !hasSynced(holder)) {
                 long lease = Lease.outlastedNanos(attempts.putOffBefore());
                 // Its lease may be from another depot, which had the agent until then.
