@@ -94,7 +94,7 @@ class Key:
 class Provider:
     """Serves its description and its keys on loopback. While `down` is set it answers 503, as its balancer would."""
 
-    def __init__(self):
+    def __init__(self, tls=None, name="127.0.0.1"):
         self.keys, self.down, self.asked = [Key("key-1")], False, []
         provider = self
 
@@ -111,7 +111,9 @@ class Provider:
                 pass
 
         self.server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-        self.issuer = f"http://127.0.0.1:{self.server.server_address[1]}"
+        if tls:
+            self.server.socket = tls.wrap_socket(self.server.socket, server_side=True)
+        self.issuer = f"{'https' if tls else 'http'}://{name}:{self.server.server_address[1]}"
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
 
     def description(self):

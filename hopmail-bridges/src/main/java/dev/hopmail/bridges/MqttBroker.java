@@ -7,6 +7,7 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.net.MachineNames;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,6 +54,8 @@ public final class MqttBroker {
     }
 
     private final URI address;
+    private final String host;
+    private final int port;
     private final String clientId;
     private final Login login;
     private final @Nullable MqttClientSslConfig tls;
@@ -62,7 +65,10 @@ public final class MqttBroker {
         this.login = login;
         address = URI.create(url.contains("://") ? url : "tcp://" + url);
         boolean secure = List.of("ssl", "mqtts").contains(address.getScheme());
-        if (address.getHost() == null
+        host = Objects.requireNonNullElse(MachineNames.hostOf(address), "");
+        int named = MachineNames.portOf(address);
+        port = named >= 0 ? named : secure ? MqttClient.DEFAULT_SERVER_PORT_SSL : MqttClient.DEFAULT_SERVER_PORT;
+        if (host.isEmpty()
                 || address.getUserInfo() != null
                 || !List.of("", "/").contains(address.getRawPath())
                 || address.getRawQuery() != null
@@ -73,7 +79,7 @@ public final class MqttBroker {
         if (!secure && (login.authorities() != null || login.keyStore() != null)) {
             throw new IllegalArgumentException("--ca and --key-store need a --broker that starts with ssl://");
         }
-        if (!secure && login.password() != null && !login.allowsCleartext() && !isLoopback(address.getHost())) {
+        if (!secure && login.password() != null && !login.allowsCleartext() && !isLoopback(host)) {
             throw new IllegalArgumentException("the password would cross the network in clear;"
                     + " give a --broker that starts with ssl://, or else --allow-cleartext");
         }
@@ -82,6 +88,7 @@ public final class MqttBroker {
                     ? MqttClientSslConfig.builder()
                             .trustManagerFactory(trust(login.authorities()))
                             .keyManagerFactory(keys(login))
+                            .hostnameVerifier(MachineNames.isMatchedByJdk(host) ? null : MachineNames::isIn)
                             .build()
                     : null;
         } catch (GeneralSecurityException e) {
@@ -123,8 +130,7 @@ public final class MqttBroker {
     }
 
     String hostAndPort() {
-        int usual = tls == null ? MqttClient.DEFAULT_SERVER_PORT : MqttClient.DEFAULT_SERVER_PORT_SSL;
-        return address.getHost().toLowerCase(Locale.ROOT) + ":" + (address.getPort() < 0 ? usual : address.getPort());
+        return host.toLowerCase(Locale.ROOT) + ":" + port;
     }
 
     String clientId() {
@@ -134,13 +140,11 @@ public final class MqttBroker {
     Mqtt5AsyncClient newClient(MqttClientConnectedListener onConnected, Consumer<Throwable> onLost) {
         Mqtt5ClientBuilder builder = Mqtt5Client.builder()
                 .identifier(clientId)
-                .serverHost(address.getHost())
+                .serverHost(host)
+                .serverPort(port)
                 .sslConfig(tls)
                 .addConnectedListener(onConnected)
                 .addDisconnectedListener(context -> onLost.accept(context.getCause()));
-        if (address.getPort() >= 0) {
-            builder = builder.serverPort(address.getPort());
-        }
         if (login.user() != null) {
             byte[] password = Objects.requireNonNullElse(login.password(), "").getBytes(StandardCharsets.UTF_8);
             builder = builder.simpleAuth()

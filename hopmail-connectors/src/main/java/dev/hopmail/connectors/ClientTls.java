@@ -2,16 +2,14 @@ package dev.hopmail.connectors;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.hopmail.api.net.MachineNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
-import java.net.IDN;
 import java.security.NoSuchAlgorithmException;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
@@ -26,8 +24,6 @@ import javax.net.ssl.StandardConstants;
  * certificate to a name with an underscore or an outer dash, so only such a name is matched here.
  */
 final class ClientTls {
-    private static final Integer DNS_NAME = 2;
-
     private final SSLContext context;
     private final String name;
     private final boolean literal;
@@ -38,15 +34,7 @@ final class ClientTls {
         context = SSLContext.getDefault();
         name = endpoint.host().replaceFirst("\\.$", "");
         literal = NetUtil.isValidIpV4Address(name) || name.startsWith("[");
-        matchedByJdk = literal || isStrict(name);
-    }
-
-    private static boolean isStrict(String name) {
-        try {
-            return !IDN.toASCII(name, IDN.USE_STD3_ASCII_RULES).isEmpty();
-        } catch (IllegalArgumentException _) {
-            return false;
-        }
+        matchedByJdk = MachineNames.isMatchedByJdk(name);
     }
 
     SslHandler handler(int port) {
@@ -86,18 +74,10 @@ final class ClientTls {
     }
 
     /** After the handshake, and before anything is sent. */
-    void checkPeer(SslHandler handler) throws SSLPeerUnverifiedException, CertificateParsingException {
+    void checkPeer(SslHandler handler) throws SSLPeerUnverifiedException {
         SSLSession session = handler.engine().getSession();
-        X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
         checkExpiries(session);
-        if (matchedByJdk) {
-            return;
-        }
-        String wildcard = name.replaceFirst("^[^.]+(?=\\.[^.]+\\.)", "*");
-        if (Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
-                .filter(entry -> DNS_NAME.equals(entry.get(0)))
-                .map(entry -> String.valueOf(entry.get(1)))
-                .noneMatch(given -> given.equalsIgnoreCase(name) || given.equalsIgnoreCase(wildcard))) {
+        if (!matchedByJdk && !MachineNames.isIn(name, session)) {
             throw new SSLPeerUnverifiedException("its certificate does not name " + name);
         }
     }

@@ -23,7 +23,6 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -158,7 +157,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     private void writeIfTrusted(ClientTls security, SslHandler tls, FullHttpRequest request) {
         try {
             security.checkPeer(tls);
-        } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+        } catch (SSLPeerUnverifiedException e) {
             fail(": " + e);
             return;
         }

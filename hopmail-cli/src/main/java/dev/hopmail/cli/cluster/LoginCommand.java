@@ -69,10 +69,9 @@ public final class LoginCommand implements Callable<Integer> {
         List<String> servers = seeds.isEmpty()
                 ? here.read().seeds()
                 : seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
-        try (Login login = new Login(
-                servers, TrustedAuthorities.in(authority == null ? own.resolve(Credentials.CA_FILE) : authority))) {
-            login.certify(token(login), own);
-        }
+        Login login = new Login(
+                servers, TrustedAuthorities.in(authority == null ? own.resolve(Credentials.CA_FILE) : authority));
+        login.certify(token(login), own);
         String advice = "";
         try (ClientNode client = Hopmail.connect(servers, own)) {
             here.write(new ClusterFile(

@@ -32,15 +32,19 @@ import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderConfigurationRequest;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import dev.hopmail.api.net.MachineNames;
 import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.runtime.tls.TrustedAuthorities;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.URL;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +87,9 @@ public final class Provider {
         if (address == null) {
             throw new IllegalArgumentException("the provider names no " + what);
         }
-        boolean loopback = List.of("127.0.0.1", "[::1]", "localhost").contains(String.valueOf(address.getHost()));
-        if (address.getHost() == null
+        String host = MachineNames.hostOf(address);
+        boolean loopback = List.of("127.0.0.1", "[::1]", "localhost").contains(String.valueOf(host));
+        if (host == null
                 || !("https".equals(address.getScheme()) || (loopback && "http".equals(address.getScheme())))) {
             throw new IllegalArgumentException("the provider's " + what + " must be an https URL, not " + address);
         }
@@ -93,6 +98,8 @@ public final class Provider {
 
     private HTTPResponse send(HTTPRequest request) throws IOException {
         request.setSSLSocketFactory(sockets);
+        // The JDK asks it only about a name that it has not matched itself.
+        request.setHostnameVerifier(MachineNames::isIn);
         request.setConnectTimeout(TIMEOUT_MILLIS);
         request.setReadTimeout(TIMEOUT_MILLIS);
         request.setFollowRedirects(false);
@@ -135,9 +142,8 @@ public final class Provider {
     JWKSet keys() throws IOException {
         URI address = secure(metadata.getJWKSetURI(), "address of its keys");
         try {
-            return JWKSet.parse(new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets)
-                    .retrieveResource(address.toURL())
-                    .getContent());
+            return JWKSet.parse(
+                    new KeyRetriever().retrieveResource(address.toURL()).getContent());
         } catch (IOException | java.text.ParseException e) {
             throw new IOException("no keys can be read at " + address + ": " + e.getMessage(), e);
         }
@@ -258,5 +264,20 @@ public final class Provider {
     private static IllegalArgumentException refusal(ErrorObject error) {
         return new IllegalArgumentException("the sign-on provider refuses: " + error.getCode()
                 + (error.getDescription() == null ? "" : ", " + error.getDescription()));
+    }
+
+    private final class KeyRetriever extends DefaultResourceRetriever {
+        KeyRetriever() {
+            super(TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets);
+        }
+
+        @Override
+        protected HttpURLConnection openHTTPConnection(URL url) throws IOException {
+            HttpURLConnection connection = super.openHTTPConnection(url);
+            if (connection instanceof HttpsURLConnection secured) {
+                secured.setHostnameVerifier(MachineNames::isIn);
+            }
+            return connection;
+        }
     }
 }

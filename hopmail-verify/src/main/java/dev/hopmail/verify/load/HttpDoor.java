@@ -5,6 +5,8 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Witness;
@@ -41,12 +43,19 @@ final class HttpDoor implements Door<String>, AutoCloseable {
     private final HttpClient http;
 
     HttpDoor(List<String> addresses, Path credentials) {
-        this.addresses = addresses;
+        this.addresses = addresses.stream().map(HttpDoor::asInUrl).toList();
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .sslContext(Credentials.load(credentials).sslContext())
                 .connectTimeout(PATIENCE)
                 .build();
+    }
+
+    /** The JDK's client refuses some machines' names. A server is known by its certificate's role, so its address will do. */
+    private static String asInUrl(String address) {
+        return URI.create("https://" + address).getHost() != null
+                ? address
+                : Names.address(Addresses.resolve(address).getAddress().getHostAddress(), Names.portOf(address));
     }
 
     @Override
