@@ -1,5 +1,6 @@
 package dev.hopmail.connectors;
 
+import java.util.stream.Stream;
 import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.iec104.Iec104;
 import dev.hopmail.connectors.iec104.Station;
@@ -47,6 +48,13 @@ public final class Connectors {
                     .info("{} connectors are for other hosts, such as {}", others.size(), others.getFirst());
         }
         return connectors;
+    }
+
+    /** The hosts of the connectors in {@code settings} that were left out of those {@code opened}. */
+    public static Stream<String> otherHosts(Map<String, String> settings, Map<String, Connector> opened) {
+        return byName(settings).entrySet().stream()
+                .filter(each -> !opened.containsKey(each.getKey()))
+                .map(each -> each.getValue().getOrDefault("host", ""));
     }
 
     /** Checks a whole cluster's settings. A station whose host is not among those would never be dialled. */

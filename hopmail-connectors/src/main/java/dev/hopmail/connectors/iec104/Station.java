@@ -1,5 +1,6 @@
 package dev.hopmail.connectors.iec104;
 
+import dev.hopmail.api.net.MachineNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -78,6 +79,9 @@ public record Station(
                     .sslProvider(SslProvider.JDK)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .trustManager(authority.toFile());
+            if (!MachineNames.isMatchedByJdk(serverName)) {
+                builder.endpointIdentificationAlgorithm(null).trustManager(new NamedTrust(authority, serverName));
+            }
             if (certificate != null && key != null) {
                 builder.keyManager(certificate.toFile(), key.toFile());
             }

@@ -289,25 +289,26 @@ final class Iec104Test {
                 .containsExactly("300 32767 513 66051 2 7 Jul 5, 2026 21:59:58.123000000 UTC", "200");
     }
 
-    @Test
-    void overTlsEachEndProvesWhoItIs() throws IOException, InterruptedException {
-        for (String name : List.of("rtu", "host", "stranger")) {
+    @ParameterizedTest
+    @CsvSource({"rtu, other", "rtu_7, other_7"})
+    void overTlsEachEndProvesWhoItIs(String own, String other) throws IOException, InterruptedException {
+        for (String name : List.of(own, "host", "stranger")) {
             run(
                     "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /CN=%1$s -addext subjectAltName=DNS:%1$s -keyout %1$s.key -out %1$s.pem"
                             .replace("%1$s", name));
         }
         SslContext tls = SslContextBuilder.forServer(
-                        folder.resolve("rtu.pem").toFile(),
-                        folder.resolve("rtu.key").toFile())
+                        folder.resolve(own + ".pem").toFile(),
+                        folder.resolve(own + ".key").toFile())
                 .trustManager(folder.resolve("host.pem").toFile())
                 .clientAuth(ClientAuth.REQUIRE)
                 .build();
         int port = station.listen(0, channel -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
         String good = "url=iec104s://127.0.0.1:" + port
-                + " server_name=rtu ca_file=@/rtu.pem cert_file=@/host.pem key_file=@/host.key ";
+                + " server_name=" + own + " ca_file=@/" + own + ".pem cert_file=@/host.pem key_file=@/host.key ";
 
         for (String wrong : List.of(
-                "server_name=other", "ca_file=@/stranger.pem", "cert_file=@/stranger.pem key_file=@/stranger.key")) {
+                "server_name=" + other, "ca_file=@/stranger.pem", "cert_file=@/stranger.pem key_file=@/stranger.key")) {
             try (Bench bench = new Bench(port, (good + wrong).replace("@", folder.toString()))) {
                 String outcome = "yet";
                 while (outcome.endsWith("yet")) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -73,7 +74,7 @@ public final class Revocation {
 
     private CompletableFuture<Void> confirm(ClusterMap map) {
         ServerRequest request =
-                new ServerRequest.CommitRevocations(map.revoked().size());
+                new ServerRequest.CommitRevocations(PolicyRuns.count(map.revoked()));
         Map<ClusterMap.Group, CompletableFuture<Answer>> answers = new LinkedHashMap<>();
         map.groups().stream().filter(concerned).forEach(group -> answers.put(group, client.call(group.id(), request)));
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))

@@ -1,5 +1,7 @@
 package dev.hopmail.core.cluster;
 
+import java.util.stream.Stream;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import java.util.Collection;
@@ -8,9 +10,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What a host says of itself, for agents to find it by. It is kept out of the map, which every server and client holds. */
-public record HostProfile(List<String> labels, List<String> devices) {
+/**
+ * What a host says of itself, for agents to find it by. It is kept out of the map, which every server and client holds.
+ *
+ * @param stationHosts the other hosts that its settings leave stations to. The roster keeps only a few that it does not know
+ */
+public record HostProfile(List<String> labels, List<String> devices, @Since(9) List<String> stationHosts) {
+    /** A file of 0.7.0 may have the stations of a whole fleet. */
+    private static final int MOST_STATION_HOSTS = 1_024;
+
     public static final HostProfile NONE = new HostProfile(List.of(), List.of());
+
+    public HostProfile(List<String> labels, List<String> devices) {
+        this(labels, devices, List.of());
+    }
+
+    public HostProfile leavingStationsTo(Stream<String> hosts) {
+        return new HostProfile(
+                labels,
+                devices,
+                hosts.distinct().limit(MOST_STATION_HOSTS).map(Limits::shortenDetail).toList());
+    }
 
     /** With the devices of those connectors that are local. */
     public static HostProfile of(Collection<String> labels, Collection<Connector> connectors) {

@@ -26,20 +26,11 @@ public record Policy(
         List<String> approvalDevices) {
     public static final Policy NONE = new Policy(0, List.of(), List.of(), null, List.of());
 
-    private static final String CHANGE = "policy:";
 
     public Policy {
         approvalDevices = ApprovalDevices.of(approvalDevices);
     }
 
-    /** The entry of {@link ClusterMap#revoked} that stands for one change. Its time sets it apart from another history's. */
-    public static String change(long mapVersion, long micros) {
-        return CHANGE + mapVersion + ":" + Long.toString(micros, Character.MAX_RADIX);
-    }
-
-    public static boolean isChange(String revocation) {
-        return revocation.startsWith(CHANGE);
-    }
 
     public Policy withGrants(Collection<RightGrant> all, Collection<String> types) {
         return new Policy(

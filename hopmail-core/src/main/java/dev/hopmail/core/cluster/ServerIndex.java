@@ -26,6 +26,7 @@ final class ServerIndex {
     final List<Integer> depots;
     final List<String> revokedServers;
     final Set<String> revoked;
+    final int revocations;
     final Admissions admissions;
     final long digest;
     final long footprint;
@@ -55,6 +56,7 @@ final class ServerIndex {
                         .add(depot)));
         revokedServers = Fence.serversToShun(map);
         revoked = Set.copyOf(map.revoked());
+        revocations = PolicyRuns.count(map.revoked());
         admissions = new Admissions(revoked);
         digest = Digests.ofAllButHosts(map);
         footprint = (long) Footprint.AGENT

@@ -74,7 +74,7 @@ public final class Topology {
                 merged(map.groups(), changes.groups(), ClusterMap.Group::id),
                 nextHosts.all(),
                 changes.retiring(),
-                merged(map.revoked(), changes.revoked(), entry -> entry));
+                PolicyRuns.folded(merged(map.revoked(), changes.revoked(), entry -> entry), changes.revoked()));
         boolean sameServers = changes.servers().isEmpty()
                 && changes.groups().isEmpty()
                 && changes.revoked().isEmpty();
@@ -93,6 +93,11 @@ public final class Topology {
         }
         next.noteChanged();
         return next;
+    }
+
+    /** As {@link PolicyRuns#count}. */
+    public int revocations() {
+        return index.revocations;
     }
 
     /** True only if the two have the same servers, groups and revocations, and always if edits of nothing else led from one to the other. */

@@ -100,7 +100,7 @@ final class Batches<R> implements OpenEntry {
 
     /** Returns the monotonic clock's time. */
     private long begin() {
-        int revocations = context.topology().map().revoked().size();
+        int revocations = context.topology().revocations();
         long now = context.env().nanos();
         // What follows may rest on the frame that raised one of these.
         boolean raised = openCut != cut.get() || openRevocations != revocations || open.format() != levels.current();

@@ -12,7 +12,7 @@ import dev.hopmail.core.codec.Out;
  *     It is 0 before format 5.
  * @param steady the leader's steady clock as it added the last record. Only depots keep one. It is written as its lead
  *     over {@code micros}, rounded up to whole milliseconds, which is mostly one byte.
- * @param revocations how many the leader's map has. Their list only grows, so a map with fewer lacks one.
+ * @param revocations how many the leader's map has. That count only grows, so a map with fewer lacks one.
  */
 public record EntryHeader(int format, long micros, long cut, SteadyTime steady, int revocations) {
     /** From which logs and snapshots count revocations. */

@@ -494,7 +494,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private void answerAsLeader(Link link, long id, Identity caller, Request request) {
         int needed = request instanceof ServerRequest.CommitRevocations(int count) ? count : state.revocations();
-        if (caller.role() != Identity.Role.SERVER && topology.map().revoked().size() < needed) {
+        if (caller.role() != Identity.Role.SERVER && topology.revocations() < needed) {
             // Its map lacks a revocation, which may be this caller's. The caller goes on asking.
             link.send(new CallFrame.NotLeader(id, "", log.term()));
         } else if (request instanceof ServerRequest.CommitRevocations) {
@@ -713,7 +713,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public boolean mapLacksRevocation() {
-        return topology.map().revoked().size() < state.revocations();
+        return topology.revocations() < state.revocations();
     }
 
     @Override

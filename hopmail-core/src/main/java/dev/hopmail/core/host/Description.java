@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import java.util.stream.Stream;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
@@ -56,7 +58,7 @@ final class Description {
         CompletableFuture<Void> done = reported;
         long life = spoolLife.getAsLong();
         fleet.insist(
-                new SupervisorRequest.Describe(known, env.levels().release(), 0, life),
+                new SupervisorRequest.Describe(env.levels().has(Feature.KNOWN_SPOOLS) ? known : known.leavingStationsTo(Stream.empty()), env.levels().release(), 0, life),
                 "report its labels and devices",
                 () -> round == begun && inSession.getAsBoolean(),
                 _ -> {

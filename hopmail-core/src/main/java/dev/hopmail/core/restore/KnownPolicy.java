@@ -1,5 +1,6 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.SignOn;
@@ -34,9 +35,9 @@ final class KnownPolicy {
     private Policy ofKeptSide(long mapVersion) {
         Policy data = contents.rules();
         Policy running = site.map().rules();
-        if (changesIn(contents.revoked()).containsAll(changesIn(site.map().revoked()))) {
+        if (PolicyRuns.covers(contents.revoked(), site.map().revoked())) {
             return data;
-        } else if (changesIn(site.map().revoked()).containsAll(changesIn(contents.revoked()))) {
+        } else if (PolicyRuns.covers(site.map().revoked(), contents.revoked())) {
             return running.version() > data.version() ? running : data;
         }
         // Emptied servers have begun another history.
@@ -52,11 +53,7 @@ final class KnownPolicy {
 
     /** Whether the policy was changed after the data, and an earlier restore has dropped the result. */
     boolean lostChanges() {
-        return site.map().policy() == null && !changesIn(contents.revoked()).containsAll(changesIn(site.revoked()));
-    }
-
-    private static Set<String> changesIn(List<String> revoked) {
-        return revoked.stream().filter(Policy::isChange).collect(Collectors.toSet());
+        return site.map().policy() == null && !PolicyRuns.covers(contents.revoked(), site.revoked());
     }
 
     private static List<String> both(List<String> some, List<String> others) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -133,7 +134,7 @@ public final class Restorer {
                 throw new HopmailException(
                         Problem.CONFLICT, survey.server() + " has begun to serve since the restore began");
             }
-            if (!known.containsAll(now.revoked())) {
+            if (!PolicyRuns.coversAll(known, now.revoked())) {
                 throw new HopmailException(Problem.CONFLICT, "someone has been revoked since the restore began");
             }
             for (ClusterMap.Server server : now.servers()) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -139,7 +140,7 @@ public final class Site {
 
     /** What any map that it has heard revokes. Versions do not say which knows more, since emptied servers count anew. */
     List<String> revoked() {
-        return List.copyOf(revoked);
+        return eraWillHave(Feature.BOUNDED_LISTS) ? List.copyOf(revoked) : PolicyRuns.spelledOut(revoked);
     }
 
     /** As the running servers have them now. */

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
@@ -26,8 +27,13 @@ final class PolicyChanges {
     private final Decision decision;
     private final ClusterMap map;
     private final Policy policy;
+    private final String run;
 
-    PolicyChanges(Decision decision) {
+    /** {@code run} is this leader's, as in {@link PolicyRuns}. */
+    PolicyChanges(Decision decision, String run) {
+        this.run = Feature.BOUNDED_LISTS.existsAt(decision.state.releases.level)
+                ? run
+                : PolicyRuns.run(decision.state.version(), decision.micros);
         this.decision = decision;
         this.map = decision.state.map();
         this.policy = map.rules();
@@ -137,7 +143,7 @@ final class PolicyChanges {
         if (!next.equals(policy)) {
             decision.records.add(new RosterRecord.PolicySet(next.numbered(map.version() + 1)));
             // It counts as a revocation that bars nobody, so a leader whose map is older serves no client.
-            decision.records.add(RosterRecord.Edited.ofRevoked(List.of(Policy.change(map.version(), decision.micros))));
+            decision.records.add(RosterRecord.Edited.ofRevoked(List.of(PolicyRuns.next(run, map.revoked()))));
         }
     }
 }

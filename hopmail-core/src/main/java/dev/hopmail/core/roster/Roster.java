@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Hold;
@@ -88,6 +90,7 @@ public final class Roster implements Service<RosterRecord> {
     /** By host, the versions of the moves that may end. They share a change of the map. */
     private final Map<String, Long> moved = new HashMap<>();
 
+    private String policyRun = "";
     private boolean deciding;
     private long reviewedNanos;
     private long movesEndedNanos;
@@ -160,6 +163,7 @@ public final class Roster implements Service<RosterRecord> {
     public void lead() {
         watchers = new Watchers(context.env());
         holds = new HoldDesk(context);
+        policyRun = PolicyRuns.run(context.term(), context.env().micros());
         balancer = new Balancer(context);
         movesEndedNanos = context.env().nanos();
         reports = new HostReports(context.env().random().nextLong() | 1);
@@ -206,7 +210,7 @@ public final class Roster implements Service<RosterRecord> {
                     id,
                     answer instanceof RosterAnswer.Locks locks
                             ? LockDesk.shown(locks, caller, state.topology())
-                            : answer));
+                            : readableBy(link, answer)));
         };
         long askedNanos = context.env().nanos();
         BooleanSupplier polled = () -> polls.pursue(state, change, poll);
@@ -242,6 +246,15 @@ public final class Roster implements Service<RosterRecord> {
         } else {
             onceHeard(polled, context.term(), askedNanos, () -> enqueue(task));
         }
+    }
+
+    /** A command of 0.7.0 counts this map's entries, to learn when every group goes by its change. */
+    private static Answer readableBy(Link link, Answer answer) {
+        return answer instanceof ServerAnswer.CurrentMap(ClusterMap map)
+                        && !Feature.BOUNDED_LISTS.existsAt(link.peerRelease().newest())
+                ? new ServerAnswer.CurrentMap(map.withLists(
+                        map.servers(), map.groups(), map.hosts(), map.retiring(), PolicyRuns.spelledOut(map.revoked())))
+                : answer;
     }
 
     private boolean isDue(Request request) {
@@ -358,9 +371,9 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.UnassignDevices unassign ->
                 new DeviceChanges(decision).unassign(unassign.devices(), poll);
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
-            case RosterRequest.GrantRights order -> new PolicyChanges(decision).grant(order);
-            case RosterRequest.SetSignOn set -> new PolicyChanges(decision).signOn(set.provider());
-            case RosterRequest.RequireApproval order -> new PolicyChanges(decision).requireApproval(order);
+            case RosterRequest.GrantRights order -> new PolicyChanges(decision, policyRun).grant(order);
+            case RosterRequest.SetSignOn set -> new PolicyChanges(decision, policyRun).signOn(set.provider());
+            case RosterRequest.RequireApproval order -> new PolicyChanges(decision, policyRun).requireApproval(order);
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token, context.headroom());
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Finalize order -> upgrades.finalise(decision, order, watchers.up());
@@ -596,7 +609,7 @@ public final class Roster implements Service<RosterRecord> {
                 upgrades.reported(state, new Identity(Identity.Role.HOST, caller), describe.release());
                 describe(
                         new RosterRecord.Described(
-                                caller, describe.profile(), state.knowsSpools() ? describe.life() : SpoolLife.NONE),
+                                caller, StrayStations.sifted(describe.profile(), state.topology()), state.knowsSpools() ? describe.life() : SpoolLife.NONE),
                         reply);
             }
             case SupervisorRequest.CheckLocks check -> {
@@ -701,6 +714,7 @@ public final class Roster implements Service<RosterRecord> {
         UpgradeDesk.addAlerts(state, status.alerts());
         canaries.addAlerts(state, status.alerts());
         HoldDesk.addAlerts(state, status.alerts());
+        StrayStations.addAlerts(state, status.alerts());
         watchers.addAlerts(state.map(), status.alerts());
         return NewestBackup.addTo(status, state, context.env().micros());
     }

@@ -179,7 +179,7 @@ final class Watchers {
     private void noteRights(ClusterMap map) {
         // A grant that came and went between two pushes has left a revocation.
         if (pushed == null
-                || pushed.revoked().size() != map.revoked().size()
+                || !pushed.revoked().equals(map.revoked())
                 || !pushed.grants().equals(map.grants())
                 || !pushed.rules().equals(map.rules())) {
             byServer.values().forEach(watcher -> watcher.rightsVersion = Long.MAX_VALUE);

@@ -103,7 +103,7 @@ class LongListsTest {
         assertThat(rig.breakerActions).isEmpty();
     }
 
-    @KnownIssue
+    @Test
     void aRightThatIsGivenAndTakenAgainAndAgainDoesNotGrowTheMap() {
         for (int round = 0; round < 50; round++) {
             grant(true);
@@ -111,6 +111,6 @@ class LongListsTest {
         }
 
         ClusterMap map = rig.await(rig.client.confirmedTopology()).map();
-        ExpectedFailure.rightBehaviour(() -> assertThat(map.revoked()).hasSizeLessThan(100));
+        assertThat(map.revoked()).hasSize(1);
     }
 }

@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import java.time.Duration;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.sim.world.SimMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.HoldScope;
@@ -78,5 +81,28 @@ class OldBackupRightsTest extends GrantedGrid {
         grant("user:ana", "read", "", "");
 
         assertThat(map().rules().signOn()).isEqualTo(provider);
+    }
+
+    @Test
+    void aCommandOfTheReleaseBeforeCanCountEveryChangeOfRights() {
+        List.of("read", "send", "hold").forEach(right -> grant("user:ana", right, "", ""));
+        int count = grid.await(grid.client.confirmedTopology()).revocations();
+        SimMachine old = grid.cluster.addClientMachine();
+        old.install(RollingUpgrade.PREVIOUS);
+
+        var read = grid.cluster.connect(old, Duration.ofSeconds(10), grid.cluster.seeds()).call(ClusterMap.ROSTER, new RosterRequest.ReadMap());
+
+        assertThat(((ServerAnswer.CurrentMap) grid.await(read)).map().revoked()).hasSize(count);
+        assertThat(map().revoked()).hasSize(count - 2);
+    }
+
+    @Test
+    void soCanItsServersAfterTheWayBack() {
+        List.of("read", "send", "hold").forEach(right -> grant("user:ana", right, "", ""));
+
+        restore(backup);
+
+        assertThat(map().revoked()).hasSize(grid.await(grid.client.confirmedTopology()).revocations());
+        assertThat(map().rules().grants()).hasSize(3);
     }
 }

@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.log.Testimony;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -435,5 +438,24 @@ class RightsTest extends GrantedGrid {
                 .matches(HoldStatus::inForce);
         assertThat(grid.await(ana.hold(HoldScope.ofRegion(near), "", "fire"))).matches(HoldStatus::inForce);
         assertThat(hold(new HoldScope(near, "", "tie"))).matches(HoldStatus::inForce);
+    }
+
+    @Test
+    void aRosterThatWentBackAndMadeMoreChangesDoesNotReplaceTheBackupsLimits() {
+        changePolicy(new RosterRequest.RequireApproval(List.of("fuse"), true));
+        Images images = new Images(grid.cluster, ClusterMap.ROSTER);
+        changePolicy(new RosterRequest.RequireApproval(List.of("tie"), true));
+        Backup backup = new Backup(grid.cluster);
+        var _ = drop(frame -> frame instanceof Testimony && !(frame instanceof HostFrame));
+        images.putBack();
+        grid.runSeconds(10);
+        for (int i = 0; i < 5; i++) {
+            change(new RosterRequest.RequireApproval(List.of("tap-" + i), true));
+        }
+        grid.runSeconds(1);
+
+        Plan plan = new SimRestore(grid.cluster).plan(backup.remains());
+
+        assertThat(plan.map().rules().approvalDevices()).contains("tie", "tap-4");
     }
 }

@@ -32,6 +32,7 @@ public final class HostDirectory {
     private final NavigableMap<String, String> regions = new TreeMap<>();
     private List<Integer> indexedSizes = List.of();
     private boolean trial;
+    private final Set<String> leavingStations = new TreeSet<>();
     private long footprint;
 
     HostDirectory(DeviceRegister register) {
@@ -69,7 +70,17 @@ public final class HostDirectory {
         footprint += footprintOf(profile) - footprintOf(old);
         reindex(byLabel, host, old.labels(), profile.labels());
         reindex(byDevice, host, old.devices(), profile.devices());
+        if (profile.stationHosts().isEmpty()) {
+            leavingStations.remove(host);
+        } else {
+            leavingStations.add(host);
+        }
         profiles.compute(host, (_, _) -> profile.equals(HostProfile.NONE) ? null : profile);
+    }
+
+    /** The hosts whose profiles have {@link HostProfile#stationHosts}. Only to be read. */
+    public Set<String> leavingStations() {
+        return leavingStations;
     }
 
     long footprint() {
@@ -78,7 +89,7 @@ public final class HostDirectory {
 
     /** With a place in an index for each name. */
     private static long footprintOf(HostProfile profile) {
-        return Stream.concat(profile.labels().stream(), profile.devices().stream())
+        return Stream.of(profile.labels(), profile.devices(), profile.stationHosts()).flatMap(List::stream)
                 .mapToLong(name -> Footprint.ENTRY + Footprint.ofChars(name))
                 .sum();
     }

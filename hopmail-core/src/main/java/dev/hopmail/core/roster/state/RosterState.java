@@ -147,14 +147,14 @@ public final class RosterState {
     public void apply(RosterRecord record, long micros) {
         boolean replacesMap = record instanceof RosterRecord.Founded || record instanceof RosterRecord.Restored;
         ClusterMap before = founded() && !replacesMap ? map() : null;
+        int revocations = before == null ? 0 : topology().revocations();
         change(record, micros);
         if (before != null) {
             Invariant.atMost("the map's version never falls", before.version(), version());
             // Other groups tell from this count alone whether they have heard of every revocation.
             Invariant.atMost(
                     "no revocation is taken back",
-                    before.revoked().size(),
-                    map().revoked().size());
+                    revocations, topology().revocations());
         }
     }
 
