@@ -9,6 +9,7 @@ import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.SignOn;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
@@ -90,7 +91,7 @@ class OldBackupRightsTest extends GrantedGrid {
         SimMachine old = grid.cluster.addClientMachine();
         old.install(RollingUpgrade.PREVIOUS);
 
-        var read = grid.cluster.connect(old, Duration.ofSeconds(10), grid.cluster.seeds()).call(ClusterMap.ROSTER, new RosterRequest.ReadMap());
+        var read = grid.cluster.connect(old, Duration.ofSeconds(10), new Identity(Identity.Role.ADMIN, "ops")).call(ClusterMap.ROSTER, new RosterRequest.ReadMap());
 
         assertThat(((ServerAnswer.CurrentMap) grid.await(read)).map().revoked()).hasSize(count);
         assertThat(map().revoked()).hasSize(count - 2);
