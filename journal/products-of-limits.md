@@ -12,9 +12,7 @@ Each bug has its own file in [bugs](bugs/README.md). This one has the choices. T
 | Keep the grants once, and send them once in each update | Chosen. It needs no level, since each edit replaces them whole. 5,000 grants now pass on 1 GiB, where 4,000 failed |
 | Leave them out for a server that this leader has sent them to | Chosen too, at level 9. Otherwise each drain encodes them once for each server |
 
-**The map still grows** by one short entry with each change of rights (K55). The length of that list is the version in each log entry's header, and restores tell from its entries which changes a map has seen.
-Old entries could be folded into a count. But an admin's client of 0.7.0 would then name too low a count, and be told too early that a revocation was in force. A limit would in the end refuse changes for good.
-Neither was built. The entries count towards the memory budget. `LongListsTest` has the expected failure.
+The map also [grew with each change of rights](bugs/access/map-grows-with-each-change-of-rights.md).
 
 ## Holds for a returning host
 

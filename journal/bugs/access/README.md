@@ -71,6 +71,7 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [Revoking one client erased another's lane](revoking-one-client-resets-anothers-lane.md)
 - [Servers kept showing an intermediate that had been renewed](renewed-intermediate-is-missed.md)
 - [Servers made for a restore lost the load balancer's name](new-servers-lose-the-balancers-name.md)
+- [Some entry points refused a machine's name that init takes](odd-machine-name-is-refused.md)
 - [The MQTT bridge never warned of an expiry](expiry-warning-never-comes.md)
 - [The Python client accepted a revoked server](python-accepts-revoked-server.md)
 - [The audit called an admission a revocation](audit-calls-admission-a-revocation.md)
@@ -78,6 +79,7 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [The console went by one old grant](console-goes-by-one-old-grant.md)
 - [The device flow lacked PKCE](device-flow-lacks-pkce.md)
 - [The list of holds over HTTP could take hundreds of MiB](list-of-holds-names-every-host.md)
+- [The map grew with each change of rights (K55)](map-grows-with-each-change-of-rights.md)
 - [`hosts add admin` overwrote the admin's credentials](host-named-admin-takes-its-keys.md)
 - [`join` put `stores_ids` back, and a breaker acted twice](join-brings-back-removed-settings.md)
 - [`revoke` removed a host in place of the client of that name](revoke-misses-client-named-as-host.md)

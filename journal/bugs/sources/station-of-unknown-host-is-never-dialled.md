@@ -12,4 +12,4 @@
 
 **Cost.** A station of a host that is still to be added belongs in that machine's own file.
 
-**What is left.** A host that is misspelt in a machine's own `cluster.toml` is still only logged.
+**What is left.** A host that is misspelt in a machine's own `cluster.toml` [was fixed later](misspelt-host-of-a-station-is-only-logged.md).

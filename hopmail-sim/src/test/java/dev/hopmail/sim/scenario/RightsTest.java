@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.log.Testimony;
@@ -441,21 +442,27 @@ class RightsTest extends GrantedGrid {
     }
 
     @Test
-    void aRosterThatWentBackAndMadeMoreChangesDoesNotReplaceTheBackupsLimits() {
+    void aRostersNewLeaderCannotPassOffItsChangesAsThoseOfTheLast() {
         changePolicy(new RosterRequest.RequireApproval(List.of("fuse"), true));
-        Images images = new Images(grid.cluster, ClusterMap.ROSTER);
-        changePolicy(new RosterRequest.RequireApproval(List.of("tie"), true));
-        Backup backup = new Backup(grid.cluster);
-        var _ = drop(frame -> frame instanceof Testimony && !(frame instanceof HostFrame));
-        images.putBack();
-        grid.runSeconds(10);
+        List<String> shared = revoked();
+        SimServer leader = grid.cluster.leadingServer(ClusterMap.ROSTER).orElseThrow();
+        // What another history has, in which that leader made one more change.
+        List<String> rival = List.of(PolicyRuns.next(shared.getFirst(), shared));
+        leader.machine().kill();
+        grid.cluster.restart(leader.machine());
+        grid.runSeconds(5);
+
         for (int i = 0; i < 5; i++) {
-            change(new RosterRequest.RequireApproval(List.of("tap-" + i), true));
+            changePolicy(new RosterRequest.RequireApproval(List.of("tap-" + i), true));
         }
-        grid.runSeconds(1);
 
-        Plan plan = new SimRestore(grid.cluster).plan(backup.remains());
+        assertThat(revoked()).hasSize(2);
+        assertThat(PolicyRuns.count(revoked())).isEqualTo(6);
+        assertThat(PolicyRuns.covers(revoked(), shared)).isTrue();
+        assertThat(PolicyRuns.covers(revoked(), rival)).isFalse();
+    }
 
-        assertThat(plan.map().rules().approvalDevices()).contains("tie", "tap-4");
+    private List<String> revoked() {
+        return grid.await(grid.client.confirmedTopology()).map().revoked();
     }
 }
