@@ -35,5 +35,4 @@ Most of the other older scripts have not run. Each fix's author ran its control,
 - An MQTT bridge that its broker refuses leaves a note of its use.
 - An agent that asks once for each of over 10,000 waiting messages pauses at the limit on timers, and `retry` does not free it.
 - `deploy --canary` says that a canary goes on when a restore has withdrawn it.
-- A lane whose opening was denied opens all the same, if the right is granted before a server's copy of the request arrives.
 - The control of `boot-inherits-another-sources-mark` once failed to save its first records, on a machine with eight times too much work. Its logs were not kept.

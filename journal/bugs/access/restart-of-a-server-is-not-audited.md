@@ -6,7 +6,7 @@
 
 **Cause.** The entry was written last.
 
-**Fix.** It is written first. `trust-disk`, `failover` and `rejoin` still write theirs last, since the roster may be stalled until then.
+**Fix.** It is written first. `trust-disk`, `failover` and `rejoin` [were fixed later](interrupted-order-is-not-audited.md).
 
 **Test.** `faults/access/restart-of-a-server-is-not-audited`.
 

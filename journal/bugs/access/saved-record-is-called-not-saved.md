@@ -10,4 +10,4 @@
 
 **Test.** `faults/access/saved-record-is-called-not-saved`, and `EnvelopeTest`.
 
-**Cost.** Such a call waits up to 2 s more, and ends as unknown. A record or a lane's closing that an election loses waits for its client's repeat. From reading, not seen: if a right is granted between an opening's denial and its copy, the lane opens though its caller was denied. That saves no mail, but may fence the lane's holder.
+**Cost.** Such a call waits up to 2 s more, and ends as unknown. A record or a lane's closing that an election loses waits for its client's repeat. The copy [could still open a denied lane](denied-lane-opens.md).

@@ -18,4 +18,4 @@ The verdict refuses a command whose sender or approver is revoked. From level 9 
 
 ## Cost
 
-A few bytes for each approval. The agent must record the command again. A sender who only loses the grant to send still counts, since a mailbox keeps only the name.
+A few bytes for each approval. The agent must record the command again. A sender who only loses the grant to send [was left for later](../access/sender-without-the-right-still-counts.md).

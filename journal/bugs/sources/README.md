@@ -73,6 +73,7 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A standby hid the loss of a host's events](standby-hides-a-lost-hosts-events.md)
 - [A standby went on without a gap](standby-goes-on-without-a-gap.md)
 - [A station of an unknown host was never dialled](station-of-unknown-host-is-never-dialled.md)
+- [A station's misspelt host was only logged](misspelt-host-of-a-station-is-only-logged.md)
 - [A stopped MQTT bridge reported a gap](stopped-mqtt-bridge-reports-a-gap.md)
 - [A topic that was made anew while the bridge was stopped gave no gap](topic-made-anew-while-away-is-no-gap.md)
 - [A trip was dropped as the copy of an earlier change](trip-passes-for-a-commands-copy.md)

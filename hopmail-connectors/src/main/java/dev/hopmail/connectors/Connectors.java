@@ -1,6 +1,5 @@
 package dev.hopmail.connectors;
 
-import java.util.stream.Stream;
 import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.iec104.Iec104;
 import dev.hopmail.connectors.iec104.Station;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 

@@ -304,8 +304,8 @@ final class Iec104Test {
                 .clientAuth(ClientAuth.REQUIRE)
                 .build();
         int port = station.listen(0, channel -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
-        String good = "url=iec104s://127.0.0.1:" + port
-                + " server_name=" + own + " ca_file=@/" + own + ".pem cert_file=@/host.pem key_file=@/host.key ";
+        String good = "url=iec104s://127.0.0.1:" + port + " server_name=" + own + " ca_file=@/" + own
+                + ".pem cert_file=@/host.pem key_file=@/host.key ";
 
         for (String wrong : List.of(
                 "server_name=" + other, "ca_file=@/stranger.pem", "cert_file=@/stranger.pem key_file=@/stranger.key")) {

@@ -107,7 +107,9 @@ final class HoldCalls {
     private HoldStatus placed() {
         // A depot may still have a hold that was released, or have forgotten its id, and is about to drop it.
         HopmailException refusal = refusals.get(ClusterMap.ROSTER);
-        if (refusal != null && String.valueOf(refusal.getMessage()).endsWith(HoldBook.RELEASED)) {
+        if (refusal != null
+                && refusal.problem() == Problem.CONFLICT
+                && String.valueOf(refusal.getMessage()).endsWith(HoldBook.RELEASED)) {
             throw refusal;
         }
         return tally().statuses().stream()

@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -8,6 +7,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.LinkedHashMap;
@@ -73,8 +73,7 @@ public final class Revocation {
     }
 
     private CompletableFuture<Void> confirm(ClusterMap map) {
-        ServerRequest request =
-                new ServerRequest.CommitRevocations(PolicyRuns.count(map.revoked()));
+        ServerRequest request = new ServerRequest.CommitRevocations(PolicyRuns.count(map.revoked()));
         Map<ClusterMap.Group, CompletableFuture<Answer>> answers = new LinkedHashMap<>();
         map.groups().stream().filter(concerned).forEach(group -> answers.put(group, client.call(group.id(), request)));
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))

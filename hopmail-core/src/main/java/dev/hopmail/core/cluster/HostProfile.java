@@ -1,21 +1,22 @@
 package dev.hopmail.core.cluster;
 
-import java.util.stream.Stream;
-import dev.hopmail.core.codec.Since;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.codec.Since;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What a host says of itself, for agents to find it by. It is kept out of the map, which every server and client holds.
  *
  * @param stationHosts the other hosts that its settings leave stations to. The roster keeps only a few that it does not know
  */
-public record HostProfile(List<String> labels, List<String> devices, @Since(9) List<String> stationHosts) {
+public record HostProfile(
+        List<String> labels, List<String> devices, @Since(9) List<String> stationHosts) {
     /** A file of 0.7.0 may have the stations of a whole fleet. */
     private static final int MOST_STATION_HOSTS = 1_024;
 
@@ -29,7 +30,10 @@ public record HostProfile(List<String> labels, List<String> devices, @Since(9) L
         return new HostProfile(
                 labels,
                 devices,
-                hosts.distinct().limit(MOST_STATION_HOSTS).map(Limits::shortenDetail).toList());
+                hosts.distinct()
+                        .limit(MOST_STATION_HOSTS)
+                        .map(Limits::shortenDetail)
+                        .toList());
     }
 
     /** With the devices of those connectors that are local. */

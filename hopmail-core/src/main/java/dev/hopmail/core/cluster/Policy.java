@@ -26,11 +26,9 @@ public record Policy(
         List<String> approvalDevices) {
     public static final Policy NONE = new Policy(0, List.of(), List.of(), null, List.of());
 
-
     public Policy {
         approvalDevices = ApprovalDevices.of(approvalDevices);
     }
-
 
     public Policy withGrants(Collection<RightGrant> all, Collection<String> types) {
         return new Policy(

@@ -1,14 +1,14 @@
 package dev.hopmail.core.host;
 
-import java.util.stream.Stream;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,11 @@ final class Description {
         CompletableFuture<Void> done = reported;
         long life = spoolLife.getAsLong();
         fleet.insist(
-                new SupervisorRequest.Describe(env.levels().has(Feature.KNOWN_SPOOLS) ? known : known.leavingStationsTo(Stream.empty()), env.levels().release(), 0, life),
+                new SupervisorRequest.Describe(
+                        env.levels().has(Feature.KNOWN_SPOOLS) ? known : known.leavingStationsTo(Stream.empty()),
+                        env.levels().release(),
+                        0,
+                        life),
                 "report its labels and devices",
                 () -> round == begun && inSession.getAsBoolean(),
                 _ -> {

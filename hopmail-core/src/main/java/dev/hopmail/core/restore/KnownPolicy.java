@@ -1,13 +1,11 @@
 package dev.hopmail.core.restore;
 
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.node.Feature;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Chooses a new era's policy, from the data's and the running servers'. Each map's revocations say which changes it has seen. */

@@ -1,12 +1,12 @@
 package dev.hopmail.core.restore;
 
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;

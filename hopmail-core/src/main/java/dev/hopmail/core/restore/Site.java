@@ -1,6 +1,5 @@
 package dev.hopmail.core.restore;
 
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -8,6 +7,7 @@ import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldSet;

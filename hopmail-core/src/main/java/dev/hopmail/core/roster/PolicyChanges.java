@@ -1,12 +1,12 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.RightGrant;
 import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.node.Feature;

@@ -1,7 +1,5 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.node.Feature;
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Hold;
@@ -15,6 +13,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.RecordLayout;
@@ -24,6 +23,7 @@ import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -609,7 +609,9 @@ public final class Roster implements Service<RosterRecord> {
                 upgrades.reported(state, new Identity(Identity.Role.HOST, caller), describe.release());
                 describe(
                         new RosterRecord.Described(
-                                caller, StrayStations.sifted(describe.profile(), state.topology()), state.knowsSpools() ? describe.life() : SpoolLife.NONE),
+                                caller,
+                                StrayStations.sifted(describe.profile(), state.topology()),
+                                state.knowsSpools() ? describe.life() : SpoolLife.NONE),
                         reply);
             }
             case SupervisorRequest.CheckLocks check -> {

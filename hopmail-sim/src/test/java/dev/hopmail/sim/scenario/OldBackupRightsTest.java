@@ -1,12 +1,10 @@
 package dev.hopmail.sim.scenario;
 
-import java.time.Duration;
-import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.sim.world.SimMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.node.Identity;
@@ -14,6 +12,8 @@ import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.world.SimMachine;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +91,9 @@ class OldBackupRightsTest extends GrantedGrid {
         SimMachine old = grid.cluster.addClientMachine();
         old.install(RollingUpgrade.PREVIOUS);
 
-        var read = grid.cluster.connect(old, Duration.ofSeconds(10), new Identity(Identity.Role.ADMIN, "ops")).call(ClusterMap.ROSTER, new RosterRequest.ReadMap());
+        var read = grid.cluster
+                .connect(old, Duration.ofSeconds(10), new Identity(Identity.Role.ADMIN, "ops"))
+                .call(ClusterMap.ROSTER, new RosterRequest.ReadMap());
 
         assertThat(((ServerAnswer.CurrentMap) grid.await(read)).map().revoked()).hasSize(count);
         assertThat(map().revoked()).hasSize(count - 2);
@@ -103,7 +105,8 @@ class OldBackupRightsTest extends GrantedGrid {
 
         restore(backup);
 
-        assertThat(map().revoked()).hasSize(grid.await(grid.client.confirmedTopology()).revocations());
+        assertThat(map().revoked())
+                .hasSize(grid.await(grid.client.confirmedTopology()).revocations());
         assertThat(map().rules().grants()).hasSize(3);
     }
 }

@@ -1,9 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.cluster.PolicyRuns;
-import dev.hopmail.sim.cluster.SimRestore;
-import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.core.log.Testimony;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +23,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.RightGrant;
 import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.node.Identity;

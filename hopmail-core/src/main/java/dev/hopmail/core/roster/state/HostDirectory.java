@@ -89,7 +89,8 @@ public final class HostDirectory {
 
     /** With a place in an index for each name. */
     private static long footprintOf(HostProfile profile) {
-        return Stream.of(profile.labels(), profile.devices(), profile.stationHosts()).flatMap(List::stream)
+        return Stream.of(profile.labels(), profile.devices(), profile.stationHosts())
+                .flatMap(List::stream)
                 .mapToLong(name -> Footprint.ENTRY + Footprint.ofChars(name))
                 .sum();
     }

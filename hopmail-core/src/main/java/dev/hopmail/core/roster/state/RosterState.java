@@ -153,8 +153,7 @@ public final class RosterState {
             Invariant.atMost("the map's version never falls", before.version(), version());
             // Other groups tell from this count alone whether they have heard of every revocation.
             Invariant.atMost(
-                    "no revocation is taken back",
-                    revocations, topology().revocations());
+                    "no revocation is taken back", revocations, topology().revocations());
         }
     }
 
