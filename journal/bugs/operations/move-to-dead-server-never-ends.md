@@ -8,6 +8,6 @@
 
 **Fix.** Once the newcomer has been silent or without its disk for 30 s, the member that was to leave stays (`roster/StrandedMoves`). One that is being removed does not.
 
-**Test.** `MemberMovesTest`.
+**Test.** The script, and `MemberMovesTest`.
 
 **Cost.** A newcomer that takes over 30 s to restart loses its copy.
