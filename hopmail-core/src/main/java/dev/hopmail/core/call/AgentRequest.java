@@ -3,6 +3,7 @@ package dev.hopmail.core.call;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.broadcast.Coordinator;
 import dev.hopmail.core.broadcast.Courier;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
@@ -76,6 +77,8 @@ public sealed interface AgentRequest extends Request {
             return switch (this) {
                 // Its answer says nothing of an agent that the query does not match.
                 case Match match -> match.query().need(agent);
+                // A broadcast's agents hold mail for every region, wherever they run.
+                case Look _, ReadFailure _ when agent.startsWith(Names.BROADCASTS) -> Need.at(right(), agent, "");
                 case Command order
                 when order.verb() == Verb.MOVE -> here.and(Need.at(right(), agent, order.argument()));
                 default -> here;

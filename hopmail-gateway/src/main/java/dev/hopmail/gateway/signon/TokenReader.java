@@ -27,6 +27,7 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,7 +77,15 @@ final class TokenReader {
                 || claims.getExpirationTime().toInstant().isBefore(Instant.now())) {
             throw new IllegalArgumentException("it has expired");
         }
+        if (claims.getClaim("cnf") != null) {
+            throw new IllegalArgumentException(
+                    "it is bound to a key, which Hopmail cannot check; get a plain bearer token");
+        }
         Identity person = new Identity(Identity.Role.GRANTED, nameIn(claims), groupsIn(claims), settings.fingerprint());
+        if (leavesOutGroups(claims) && policy.grantsOf(person).findAny().isEmpty()) {
+            throw new IllegalArgumentException("the provider has left out the groups of " + person.name()
+                    + ", as some do when there are many. Have it list only those that have grants");
+        }
         return new Bearer(fitted(person, policy), claims.getExpirationTime().toInstant(), claims.getClaim("nonce"));
     }
 
@@ -125,6 +134,13 @@ final class TokenReader {
             throw new IllegalArgumentException("the provider does not say that its email is verified");
         }
         return Limits.checkName("a person's", Identity.ofPerson(name));
+    }
+
+    /** Such a token only says where they could be fetched. */
+    private boolean leavesOutGroups(JWTClaimsSet claims) {
+        return claims.getClaim(settings.groupsClaim()) == null
+                && claims.getClaim("_claim_names") instanceof Map<?, ?> elsewhere
+                && elsewhere.containsKey(settings.groupsClaim());
     }
 
     private List<String> groupsIn(JWTClaimsSet claims) {

@@ -161,4 +161,20 @@ class TokenReaderTest {
             assertThatIllegalArgumentException().as(damaged).isThrownBy(() -> reader.read(damaged, Policy.NONE));
         }
     }
+
+    @Test
+    void refusesATokenThatIsBoundToAKey() {
+        assertThatThrownBy(() -> person(claims().claim("cnf", Map.of("jkt", "thumb"))))
+                .hasMessageContaining("bound to a key");
+    }
+
+    @Test
+    void saysThatGroupsWereLeftOutUnlessThePersonHasAGrant() throws Exception {
+        String token = signed(claims().claim("_claim_names", Map.of("groups", "src1")), key);
+        Policy own = Policy.NONE.withGrants(RightGrant.of("user:ana", List.of("read"), "", ""), List.of());
+
+        assertThatThrownBy(() -> reader("sub").read(token, Policy.NONE))
+                .hasMessageContaining("left out the groups of user:ana");
+        assertThat(reader("sub").read(token, own).person().name()).isEqualTo("user:ana");
+    }
 }

@@ -462,4 +462,17 @@ class RightsTest extends GrantedGrid {
     private List<String> revoked() {
         return grid.await(grid.client.confirmedTopology()).map().revoked();
     }
+
+    @Test
+    void aRegionsReaderCannotReadABroadcastsAgentThatRunsThere() {
+        grant("user:ana", "read", near, "");
+        grant("user:bob", "read", "", "broadcast/");
+        grid.await(grid.client.create("broadcast/storm/0", "Crew", "host-1", null));
+        ClientNode ana = person("ana");
+
+        assertDenied(ana.peek("broadcast/storm/0"), "lacks the right to read");
+        grid.await(person("bob").peek("broadcast/storm/0"));
+        assertThat(grid.await(ana.find(new AgentFilter("", "", "", near, Map.of()))))
+                .contains(CREW);
+    }
 }
