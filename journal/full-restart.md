@@ -55,3 +55,8 @@ so it does not measure a gain over the 28 s above.
 | Snapshots twice as often | By arithmetic it saves 2.5 s of replay, and doubles [their disk bytes](disk-bytes.md) for good |
 | Replaying one depot on several threads | Records of different agents share lanes' sweeps, parcels' numbers and one arena |
 | Serving before the log has been checked | The check finds damage before a member votes |
+
+## Asking clients again
+
+A home told its clients to ask again at most every 200 ms. With depots that come back 300 ms apart, `PowerCutTest` then missed its 1.3 s on 4 of 10 seeds, and larger heartbeats made its own seed one of them.
+Clients with many calls now space their rounds themselves, so the gap is 100 ms. That case takes 1.15 s on average where it took 1.22, and misses on 1 seed of 10. With depots that come back together, the slowest seed takes 1.4 s where it took 1.1.
