@@ -39,6 +39,8 @@ public final class Bridge implements Executor, AutoCloseable {
     static final int RECORD_BYTES = 1 << 10;
 
     private static final long ERA_CHECK_NANOS = 5_000_000_000L;
+    /** A day, in numbers that are taken from the clock. */
+    private static final long LONGEST_LEAP = 86_400_000_000L;
 
     /**
      * How records become mail.
@@ -133,6 +135,8 @@ public final class Bridge implements Executor, AutoCloseable {
     private long eraChecks;
     private long era;
     private long lastNumber;
+    /** How far to go ahead if an agent has had a number, and the bridge may not ask for its last. */
+    private long leap = 1;
 
     public Bridge(Client client, Internals internals, Settings settings) throws IOException {
         this.internals = internals;
@@ -484,7 +488,11 @@ public final class Bridge implements Executor, AutoCloseable {
     private void sendAboveLast(Sent sent) {
         client.sources(sent.record().agent()).exceptionally(_ -> List.of()).join().stream()
                 .filter(known -> known.source().equals(sent.source()))
-                .forEach(known -> lastNumber = Math.max(lastNumber, known.position()));
+                .findAny()
+                .ifPresentOrElse(known -> lastNumber = Math.max(lastNumber, known.position()), () -> {
+                    lastNumber += leap;
+                    leap = Math.min(2 * leap, LONGEST_LEAP);
+                });
         List<Sent> again = numbered.values().stream()
                 .filter(each -> each.record().agent().equals(sent.record().agent()))
                 .toList();

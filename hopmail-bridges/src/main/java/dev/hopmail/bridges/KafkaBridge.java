@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -18,6 +20,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +101,7 @@ public final class KafkaBridge {
     private final Map<String, String> notedIds = new HashMap<>();
     private final KafkaLetters letters;
     private final List<Uuid> claimed = new ArrayList<>();
+    private final Set<String> compacted = new HashSet<>();
     private boolean ready;
 
     public KafkaBridge(Bridge bridge, Settings settings) {
@@ -169,7 +173,7 @@ public final class KafkaBridge {
                     ready = true;
                     onReady.run();
                 }
-                session.serve();
+                session.serve(() -> watchCompaction(admin, topics));
             }
         }
     }
@@ -215,13 +219,26 @@ public final class KafkaBridge {
         RosterNotes.await(bridge.roster.swap(rosterKey, inRoster, id));
     }
 
+    private void watchCompaction(Admin admin, KafkaTopics topics) throws IOException, InterruptedException {
+        try {
+            for (Map.Entry<String, Uuid> topic : topics.ids().entrySet()) {
+                check(admin, topic.getKey(), topic.getValue());
+            }
+        } catch (RetriableException _) {
+            // Records may flow all the same, and the next check asks again.
+        }
+    }
+
     private void checkCompaction(Admin admin, String topic) throws IOException, InterruptedException {
         try {
-            if (KafkaTopics.isCompacted(admin, topic)) {
+            if (!KafkaTopics.isCompacted(admin, topic)) {
+                compacted.remove(topic);
+            } else if (compacted.add(topic)) {
                 object(
                         "the topic " + topic
                                 + " is compacted, so Kafka may remove a record before it is read, and leave no trace;"
                                 + " set its cleanup.policy to delete, or give --accept-compaction if only each key's latest record matters");
+                bridge.deadLetters.gap(topic, "the topic is now compacted, so Kafka may remove records before they are read");
             }
         } catch (AuthorizationException _) {
             // Kafka's usual rights for a consumer leave this one out.

@@ -35,6 +35,11 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private static final String UNMARKED_GROUP = "group";
     private static final Duration OWNER_CHECK_WAIT = Duration.ofMillis(500);
 
+    /** Of the topics' settings, which can change under a session. */
+    interface Check {
+        void run() throws IOException, InterruptedException;
+    }
+
     private final Bridge bridge;
     private final KafkaBridge.Settings settings;
     private final KafkaBrokers brokers;
@@ -55,6 +60,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private long committedAt = System.nanoTime();
     private long topicsCheckedAt = System.nanoTime();
     private long ownersCheckedAt = System.nanoTime();
+    private long settingsCheckedAt = System.nanoTime();
 
     KafkaSession(
             Bridge bridge,
@@ -132,12 +138,16 @@ final class KafkaSession implements ConsumerRebalanceListener {
         }
     }
 
-    void serve() throws InterruptedException, IOException {
+    void serve(Check ofSettings) throws InterruptedException, IOException {
         consumer.subscribe(topicIds.keySet(), this);
         try {
             while (read()) {
                 bridge.settle(Duration.ZERO);
                 commit();
+                if (System.nanoTime() - settingsCheckedAt > TOPIC_CHECK_NANOS) {
+                    ofSettings.run();
+                    settingsCheckedAt = System.nanoTime();
+                }
             }
         } catch (InterruptException _) {
             // With the flag set, closing would not leave the group.

@@ -10,12 +10,14 @@ import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5SubAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5UnsubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5Connect;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAck;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -85,6 +87,7 @@ public final class MqttBridge {
     private final String topicsKey;
     private AtomicLong waitingBytes = new AtomicLong();
     private boolean ready;
+    private volatile boolean useClaimed;
     /** Whether a gap has been written since the session was last known to have its subscriptions. */
     private boolean gapTold;
 
@@ -100,6 +103,8 @@ public final class MqttBridge {
         bridge.witnessWith(progress::afterStamp);
         // It does not name the broker, whose replacement may have another address.
         topicsKey = "mqtt topics " + broker.clientId();
+        // Unnumbered messages go under the client id, which no other use has.
+        useClaimed = settings.position() == null;
     }
 
     /** Whether two different filters match a common topic. */
@@ -124,7 +129,9 @@ public final class MqttBridge {
     public void run(Runnable onReady) throws IOException, InterruptedException {
         bridge.openSidings("mqtt-" + UUID.nameUUIDFromBytes(broker.clientId().getBytes(StandardCharsets.UTF_8)), true);
         progress.check();
-        claimUse();
+        if (!useClaimed) {
+            bridge.uses(owner).check("mqtt " + settings.source(), broker.clientId(), filtersOfUse());
+        }
         boolean welcome = false;
         for (Duration pause = Duration.ZERO; ; pause = PAUSE) {
             progress.check();
@@ -149,11 +156,22 @@ public final class MqttBridge {
         }
     }
 
-    /** Unnumbered messages go under the client id, which no other use has. */
-    private void claimUse() throws IOException, InterruptedException {
-        if (settings.position() != null) {
-            List<String> filters = settings.source().contains("{topic}") ? settings.topics() : List.of(Uses.ALL_TOPICS);
-            bridge.uses(owner).claim("mqtt " + settings.source(), broker.clientId(), filters);
+    private List<String> filtersOfUse() {
+        return settings.source().contains("{topic}") ? settings.topics() : List.of(Uses.ALL_TOPICS);
+    }
+
+    /** Only once the broker gives it messages, since the note is for good and may keep another use out. */
+    private void claimUse() {
+        try {
+            if (!useClaimed) {
+                bridge.uses(owner).claim("mqtt " + settings.source(), broker.clientId(), filtersOfUse());
+                useClaimed = true;
+            }
+        } catch (IOException refusal) {
+            throw new UncheckedIOException(refusal);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UncheckedIOException(new InterruptedIOException("the bridge was stopped as it started"));
         }
     }
 
@@ -182,7 +200,7 @@ public final class MqttBridge {
         boolean refused;
 
         void serve(Runnable onReady) throws IOException, InterruptedException {
-            client.publishes(MqttGlobalPublishFilter.ALL, intake::arrived, Runnable::run, true);
+            client.publishes(MqttGlobalPublishFilter.ALL, this::arrived, Runnable::run, true);
             try {
                 connect();
                 subscribe();
@@ -206,6 +224,14 @@ public final class MqttBridge {
                 lost.cancel(false);
                 var _ = client.disconnect();
             }
+        }
+
+        /** A message may come ahead of the answer to its subscription. */
+        private void arrived(Mqtt5Publish publish) {
+            if (!useClaimed) {
+                bridge.execute(MqttBridge.this::claimUse);
+            }
+            intake.arrived(publish);
         }
 
         private void connect() throws InterruptedException {
@@ -264,6 +290,7 @@ public final class MqttBridge {
                     refused = true;
                     throw new IOException(broker + " does not give " + topic + " with QoS 1");
                 }
+                claimUse();
             }
             Set<String> kept = new TreeSet<>(settings.topics());
             for (String earlier : bridge.notebook.get(topicsKey).lines().toList()) {

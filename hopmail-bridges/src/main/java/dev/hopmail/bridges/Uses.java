@@ -105,6 +105,15 @@ final class Uses {
      * @param progress its group or client id
      */
     void claim(String naming, String progress, List<String> filters) throws IOException, InterruptedException {
+        enter(naming, progress, filters, true);
+    }
+
+    /** Refuses it as {@link #claim} would, and notes nothing. */
+    void check(String naming, String progress, List<String> filters) throws IOException, InterruptedException {
+        enter(naming, progress, filters, false);
+    }
+
+    private void enter(String naming, String progress, List<String> filters, boolean notes) throws IOException, InterruptedException {
         String keys = "uses/" + Owner.digest(List.of(naming)) + "/";
         Use mine = new Use(owner.id(), Owner.digest(List.of(progress)), head, tail, kept(filters));
         while (true) {
@@ -112,7 +121,7 @@ final class Uses {
             for (String note = roster.get(keys + 0); !note.isEmpty(); note = roster.get(keys + uses.size())) {
                 uses.add(Use.of(note));
             }
-            endReplaced(keys, mine, uses);
+            endReplaced(keys, mine, uses, notes);
             int place = (int) uses.stream()
                     .takeWhile(use -> !owner.hasFeedsOf(use.owner()))
                     .count();
@@ -127,7 +136,7 @@ final class Uses {
                             .filter(use -> before == null || !before.mayMeet(use))
                             .toList());
             String expected = before == null ? "" : before.note();
-            if (RosterNotes.await(roster.swap(keys + place, expected, next.note()))
+            if (!notes || RosterNotes.await(roster.swap(keys + place, expected, next.note()))
                     .equals(next.note())) {
                 return;
             }
@@ -135,7 +144,7 @@ final class Uses {
     }
 
     /** The use that had this one's group or client id no longer runs, so it is checked afresh if it comes back. */
-    private void endReplaced(String keys, Use mine, List<Use> uses) throws InterruptedException {
+    private void endReplaced(String keys, Use mine, List<Use> uses, boolean notes) throws InterruptedException {
         for (int place = 0; place < uses.size(); place++) {
             Use use = uses.get(place);
             if (use.progress().equals(mine.progress())
@@ -143,8 +152,7 @@ final class Uses {
                     && !owner.hasFeedsOf(use.owner())) {
                 uses.set(
                         place,
-                        Use.of(RosterNotes.await(roster.swap(
-                                keys + place, use.note(), use.ended().note()))));
+                        notes ? Use.of(RosterNotes.await(roster.swap(keys + place, use.note(), use.ended().note()))) : use.ended());
             }
         }
     }

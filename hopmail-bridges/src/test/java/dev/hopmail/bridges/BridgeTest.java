@@ -36,6 +36,7 @@ class BridgeTest {
 
     private final List<String> sent = new ArrayList<>();
     private final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    private final List<Long> positions = new ArrayList<>();
     private final List<String> addressees = new ArrayList<>();
     private final List<String> settled = new ArrayList<>();
     private final List<String> released = new ArrayList<>();
@@ -80,6 +81,7 @@ class BridgeTest {
                     case "send" -> {
                         sent.add(new String(
                                 ((SourceRecord) arguments[0]).payload().bytes(), StandardCharsets.UTF_8));
+                        positions.add(((SourceRecord) arguments[0]).position());
                         addressees.add(((SourceRecord) arguments[0]).agent());
                         receipts.add(new CompletableFuture<>());
                         yield receipts.getLast();
@@ -158,6 +160,20 @@ class BridgeTest {
             receipts.forEach(receipt -> receipt.complete(new Receipt(Receipt.Status.SAVED, 0, null, "")));
             bridge.settle(Duration.ZERO);
             assertThat(settled).isEqualTo(states);
+        }
+    }
+
+    @Test
+    void aBridgeThatMayNotReadPositionsSoonPassesThoseOfAClockThatWasAhead(@TempDir Path home) throws Exception {
+        long last = Instant.now().plus(Duration.ofDays(2)).toEpochMilli() * 1_000;
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "open", Place.UNNUMBERED);
+            while (positions.getLast() <= last && positions.size() < 100) {
+                receipts.getLast().complete(new Receipt(Receipt.Status.UNKNOWN, 0, Problem.TOO_OLD, "passed"));
+                bridge.settle(Duration.ZERO);
+            }
+
+            assertThat(positions.getLast()).isGreaterThan(last);
         }
     }
 

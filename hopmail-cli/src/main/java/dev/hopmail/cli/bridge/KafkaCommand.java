@@ -72,9 +72,9 @@ final class KafkaCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         var settings = new KafkaBridge.Settings(
                 brokers, topics, group, properties(), rewindTime(), acceptsCompaction, mail.allowsCleartext);
-        try (MailOptions.Running running = mail.new Running()) {
+        try (MailOptions.Running running = mail.new Running("kafka " + settings.group())) {
             new KafkaBridge(running.bridge, settings)
-                    .run(() -> System.out.println("Bridging " + String.join(", ", topics) + " from " + brokers));
+                    .run(() -> running.ready("Bridging " + String.join(", ", topics) + " from " + brokers));
         } catch (InterruptedException _) {
             // The process is being stopped.
         }

@@ -78,7 +78,10 @@ final class MailOptions {
         private final ClientNode client;
         private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-        Running() throws IOException {
+        private final Pulse pulse;
+
+        /** {@code progress} names its group or client id. */
+        Running(String progress) throws IOException {
             if (raw == (kind != null)) {
                 throw new IllegalArgumentException("give --kind with the class of the messages, or else --raw");
             }
@@ -92,6 +95,7 @@ final class MailOptions {
                 String cluster = cluster();
 
                 String name = prefix == null ? connection.identity().name() : prefix;
+                pulse = new Pulse(this::swapNote, name, progress);
                 bridge = new Bridge(
                         client,
                         new Bridge.Internals(client.ownSources()::withdraw, this::swapNote, cluster),
@@ -103,10 +107,19 @@ final class MailOptions {
             }
             Thread reader = Thread.currentThread();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                if (!closed.isDone()) {
+                    pulse.stop();
+                }
                 reader.interrupt();
                 closed.completeOnTimeout(false, 3, TimeUnit.SECONDS).join();
                 ProcessLog.flush();
             }));
+        }
+
+        /** From now on its silence raises an alert, unless a signal stops it. */
+        void ready(String text) {
+            pulse.beat();
+            System.out.println(text);
         }
 
         /** A drill has the authority of the cluster that it copies, and must not take that one's records. */

@@ -114,9 +114,9 @@ final class MqttCommand implements Callable<Integer> {
                 variable("HOPMAIL_KEY_STORE_PASSWORD"),
                 mail.allowsCleartext);
         MqttBroker broker = new MqttBroker(url, clientId, login);
-        try (MailOptions.Running running = mail.new Running()) {
+        try (MailOptions.Running running = mail.new Running("mqtt " + broker.clientId())) {
             new MqttBridge(running.bridge, broker, settings)
-                    .run(() -> System.out.println("Bridging " + String.join(", ", topics) + " from " + url));
+                    .run(() -> running.ready("Bridging " + String.join(", ", topics) + " from " + url));
         } catch (InterruptedException _) {
             // The process is being stopped.
         }

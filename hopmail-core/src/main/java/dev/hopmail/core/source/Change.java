@@ -11,7 +11,7 @@ package dev.hopmail.core.source;
 public final class Change {
     public static final long NONE = 0;
 
-    /** In place of a digest. Any later report in the other form may be this one's copy. */
+    /** In place of a digest. Any report in the other form may be of the same change. */
     public static final long UNKNOWN = 0;
 
     private static final long TIMED = 1;
@@ -49,10 +49,7 @@ public final class Change {
     /** Whether they may be one change's two reports, which two processes have taken. */
     static boolean mayBeOne(long first, long second) {
         long unlike = first ^ second;
-        return ((unlike & DIGEST) == 0 || !hasDigest(first))
-                && (second & TWOFOLD) != 0
-                && (unlike & TIMED) != 0
-                && (unlike & PROCESS) != 0
-                && isYoung(first | second);
+        boolean alike = (unlike & DIGEST) == 0 || !hasDigest(first) || !hasDigest(second);
+        return alike && (first & second & TWOFOLD) != 0 && (unlike & TIMED) != 0 && (unlike & PROCESS) != 0 && isYoung(first | second);
     }
 }

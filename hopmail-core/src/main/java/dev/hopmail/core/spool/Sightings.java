@@ -62,7 +62,10 @@ final class Sightings {
         if (kind.isUntimed()) {
             return Change.of(record.digest(), process, true, false);
         }
-        return kind.isTimed() ? Change.of(digestWithoutTime(record.payload()), process, true, true) : Change.NONE;
+        long digest = kind.isTimed() ? digestWithoutTime(record.payload()) : Change.UNKNOWN;
+        // Or a long cut's events would all be in doubt.
+        boolean matters = digest != Change.UNKNOWN || record.position() < Repeats.LEAST_KEPT;
+        return kind.isTimed() && matters ? Change.of(digest, process, true, true) : Change.NONE;
     }
 
     private static long digestWithoutTime(Payload payload) {

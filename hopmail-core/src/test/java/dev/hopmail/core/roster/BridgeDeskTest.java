@@ -13,6 +13,7 @@ import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.RosterRequest.SwapBridgeNote;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class BridgeDeskTest {
@@ -54,6 +55,27 @@ class BridgeDeskTest {
         }
         leader.ask(new RosterRequest.Allow(CreationGrant.ofSource("admin", "scada"), true));
         assertThat(swap("scada/mqtt/hopmail", "", "first")).isEqualTo(new BridgeNote("first"));
+    }
+
+    private List<String> silentBridges() {
+        return Objects.requireNonNull(leader.roster.rosterStatus()).alerts().stream()
+                .filter(alert -> alert.kind().equals("bridge-silent"))
+                .map(alert -> alert.subject())
+                .toList();
+    }
+
+    @Test
+    void aBridgeThatFallsSilentHasAnAlertForADayUnlessItWasStopped() {
+        List<String> groups = List.of("runs", "stopped", "cut");
+        groups.forEach(group -> swap("admin/runs/kafka " + group, "", "runs"));
+        swap("admin/runs/kafka stopped", "runs", "");
+        leader.pass(40);
+        assertThat(silentBridges()).isEmpty();
+        swap("admin/runs/kafka runs", "", "runs");
+        leader.pass(20);
+        assertThat(silentBridges()).containsExactly("admin kafka cut");
+        leader.clockAheadMicros += 86_400_000_000L;
+        assertThat(silentBridges()).isEmpty();
     }
 
     @Test
