@@ -114,7 +114,7 @@ final class MqttCommand implements Callable<Integer> {
                 variable("HOPMAIL_KEY_STORE_PASSWORD"),
                 mail.allowsCleartext);
         MqttBroker broker = new MqttBroker(url, clientId, login);
-        try (MailOptions.Running running = mail.new Running("mqtt " + broker.clientId())) {
+        try (MailOptions.Running running = mail.new Running("mqtt " + clientId)) {
             new MqttBridge(running.bridge, broker, settings)
                     .run(() -> running.ready("Bridging " + String.join(", ", topics) + " from " + url));
         } catch (InterruptedException _) {

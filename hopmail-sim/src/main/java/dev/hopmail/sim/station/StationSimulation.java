@@ -249,9 +249,17 @@ public final class StationSimulation {
         }
     }
 
+    private boolean comes(Station.Event mark, long nanos) {
+        return world.runUntil(() -> heard.reversed().values().stream().limit(8).anyMatch(mark::equals), nanos);
+    }
+
     private void awaitMark() {
+        // A new disk's first events may pass for second reports.
+        if (story == Story.TWO_FORMS && comes(station.mark(), 20 * World.SECOND)) {
+            return;
+        }
         Station.Event mark = station.mark();
-        if (!world.runUntil(() -> heard.reversed().values().stream().limit(8).anyMatch(mark::equals), PATIENCE_NANOS)) {
+        if (!comes(mark, PATIENCE_NANOS)) {
             throw new Violation("Progress", mark + " has not come, but only " + heard.lastEntry());
         }
     }
