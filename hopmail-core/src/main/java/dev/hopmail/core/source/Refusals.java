@@ -3,7 +3,7 @@ package dev.hopmail.core.source;
 import dev.hopmail.core.codec.Since;
 
 /**
- * What an agent knows of events that a spool could not keep. The device may repeat one after later events. Only the boot of the
+ * What an agent knows of events that a spool could not keep, or that were withheld from it. The device may repeat one after later events. Only the boot of the
  * spool that refused it is sure to know it then.
  *
  * @param tag that boot's in the {@link EventTail}, or -1

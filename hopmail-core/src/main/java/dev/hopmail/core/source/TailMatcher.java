@@ -155,10 +155,13 @@ public final class TailMatcher {
         }
         // Unless it has just repeated the others' last event, nothing shows that none came between.
         boolean takesOver = shared && !told && (event.opens() || (event.untimed() ? untimedByAnother() : isBehind()));
+        boolean refused = mayBeKnownElsewhere(event);
         Verdict verdict = event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
         // Even if a gap stands for it, or its copy could come after later events.
         changes = changes.with(event, takenMicros, tag);
         if (verdict == Verdict.LEFT_OUT || verdict == Verdict.DOUBTFUL) {
+            // The tail lacks it, so its repeat would pass for new.
+            refusals = refused ? refusals.by(tag) : refusals;
             return verdict;
         }
         refusals = refusals.after(event, tag);

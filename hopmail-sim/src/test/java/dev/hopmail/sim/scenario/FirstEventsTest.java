@@ -107,6 +107,23 @@ final class FirstEventsTest {
         assertThat(heard("a")).containsExactly(GAP, "kept");
     }
 
+    @KnownIssue
+    void anAgentHearsOfALostDiskThoughItsDeviceStaysSilent() {
+        start(Release.CURRENT);
+        report(HOST, "a", "first");
+        assertThat(heard("a")).containsExactly("first");
+        Runnable mend = rig.isolate(rig.machine(HOST));
+        report(HOST, "a", "lost");
+        restart(HOST, () -> {
+            rig.machine(HOST).cutPower();
+            rig.cluster.host(HOST).loseDisk();
+        });
+        mend.run();
+        List<String> diary = heard("a");
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("first", GAP));
+    }
+
     @Test
     void andOfAnImageFromBeforeItsFirstEvent() {
         start(Release.CURRENT);
