@@ -48,11 +48,10 @@ final class KafkaReach {
             TopicPartition partition = entry.getKey();
             OffsetAndMetadata reach = entry.getValue();
             KafkaFuture<ListOffsetsResultInfo> end = ends.get(partition);
-            if (end == null || end.isCompletedExceptionally()) {
-                unasked.put(partition, OffsetSpec.latest());
-            } else if (end.isDone() && reach.offset() == 0) {
-                ends.remove(partition);
+            if (reach.offset() == 0) {
                 ready.put(partition, reach);
+            } else if (end == null || end.isCompletedExceptionally()) {
+                unasked.put(partition, OffsetSpec.latest());
             } else if (end.isDone()) {
                 ends.remove(partition);
                 ready.put(

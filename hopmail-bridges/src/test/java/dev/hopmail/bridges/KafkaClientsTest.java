@@ -10,12 +10,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -82,10 +80,8 @@ class KafkaClientsTest {
         connections.remove().run();
         var topic = KafkaFuture.completedFuture(new TopicDescription("alarms", false, partitions, Set.of(), id));
         var described = new DescribeTopicsResult(null, Map.of("alarms", topic)) {};
-        var last = new ListOffsetsResult.ListOffsetsResultInfo(0, 0, Optional.of(0));
-        var ends = new ListOffsetsResult(Map.of(PARTITION, KafkaFuture.completedFuture(last)));
         return (Admin) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Admin.class}, (_, method, _) -> method.getName().equals("listOffsets") ? ends : described);
+                getClass().getClassLoader(), new Class<?>[] {Admin.class}, (_, _, _) -> described);
     }
 
     private Throwable run(Uuid topicId) throws IOException {
