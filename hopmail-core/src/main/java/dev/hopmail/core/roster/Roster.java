@@ -94,6 +94,7 @@ public final class Roster implements Service<RosterRecord> {
     private boolean deciding;
     private long reviewedNanos;
     private long movesEndedNanos;
+    private long ledSinceNanos;
 
     /**
      * Something to decide. The function returns its answer, which is computed after its records commit.
@@ -161,6 +162,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void lead() {
+        ledSinceNanos = context.env().nanos();
         watchers = new Watchers(context.env());
         holds = new HoldDesk(context);
         policyRun = PolicyRuns.run(context.term(), context.env().micros());
@@ -716,6 +718,7 @@ public final class Roster implements Service<RosterRecord> {
         UpgradeDesk.addAlerts(state, status.alerts());
         canaries.addAlerts(state, status.alerts());
         HoldDesk.addAlerts(state, status.alerts());
+        BridgeDesk.addAlerts(state, context.env().micros(), context.env().nanos() - ledSinceNanos, status.alerts());
         StrayStations.addAlerts(state, status.alerts());
         watchers.addAlerts(state.map(), status.alerts());
         return NewestBackup.addTo(status, state, context.env().micros());
