@@ -82,7 +82,7 @@ An unchecked time was first compared with the device's time as it stood. Three o
 One order cannot be proved. A spare whose clock is behind takes events without a time during a cut, and restarts before it ends. If the device then returns to a host that has older events, those may follow, behind a gap.
 To count the spare's events as taken on arrival would make dead letters of any backlog that waited for its turn.
 
-A new disk stores its first events at level 8, which has no room for the shared digest. For a `PointValue` it is worked out later. For any other event with a time, only the device's clock shows that it may be a copy.
+A new disk stores its first events at level 8, which has no room for the shared digest. For a `PointValue` it is worked out later. Any other event with a time, among the first 1,024, is a gap if the agent has just had a change without one.
 
 ## An agent's first news
 
@@ -102,7 +102,8 @@ So after a host's first reboot, every agent's first event from it follows a gap.
 A mark from before level 9 names no host. After each removal the leader asks the roster whether such a mark's device has lost its host, and only then gives a gap.
 The devices that have left a host were first a set of names. `UncountedMemoryTest` failed, since it grew for ever. It is now a filter of 32 KiB, which took 1.9% of other names for its own in a model with 10,000.
 
-Two cases stay silent, since no machine that runs knows of the loss. A host may lose its disk before it has ever reached the roster, and its next start is then the same as a first. Or the device may never speak again, and nothing names its agent.
+A host may lose its disk before it has ever reached the roster. Its next start is then the same as a first, on its own disk and in the cluster, so only the table's first two options could cover it. The agent has had no event, and so has no picture that the loss could make wrong.
+If a device never speaks again after its disk was lost, nothing at its host names its agent. Depots could tell it, if the map had each host's present life. That was not built, since each reboot would then change the map.
 A device that only grants or a trial's hosts name is not in the register, so a removal of its host is missed too until its agent has had an event.
 
 ## How it is checked

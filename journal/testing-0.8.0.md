@@ -31,8 +31,6 @@ Most of the other older scripts have not run. Each fix's author ran its control,
 
 ## Leads that nobody has followed
 
-- With `--at-least-once`, a grant only to send and a clock that is set back, a bridge may spin. A topic that becomes compacted is not checked until the next session.
-- An MQTT bridge that its broker refuses leaves a note of its use.
 - An agent that asks once for each of over 10,000 waiting messages pauses at the limit on timers, and `retry` does not free it.
 - `deploy --canary` says that a canary goes on when a restore has withdrawn it.
 - The control of `boot-inherits-another-sources-mark` once failed to save its first records, on a machine with eight times too much work. Its logs were not kept.

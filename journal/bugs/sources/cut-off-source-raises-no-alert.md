@@ -7,7 +7,7 @@
 **Cause.** `source-waits` was raised only by the leader that refuses the records.
 
 **Fix.** A client that repeats records after a timeout tells the agent's home, or else the roster, and tells them again once it has an answer.
-One that is cut off from all servers looks like one that was stopped. That stays a limit, since the cluster would have to be told which bridges to expect.
+A bridge that is cut off from all servers has [an alert of its own](cut-off-bridge-raises-no-alert.md).
 
 **Test.** `SourceTest.soDoRecordsThatReachNoLeader`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** One that the topic's description gives no leader stays paused until it has one.
 
-**Test.** `KafkaClientsTest.aPartitionWithNoLeaderHoldsUpNoPoll`, with a mock consumer.
+**Test.** `KafkaClientsTest.aPartitionWithNoLeaderHoldsUpNoPoll`, with a mock consumer, and the script.
 
 **Cost.** None.
