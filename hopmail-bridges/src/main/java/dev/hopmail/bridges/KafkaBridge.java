@@ -238,7 +238,8 @@ public final class KafkaBridge {
                         "the topic " + topic
                                 + " is compacted, so Kafka may remove a record before it is read, and leave no trace;"
                                 + " set its cleanup.policy to delete, or give --accept-compaction if only each key's latest record matters");
-                bridge.deadLetters.gap(topic, "the topic is now compacted, so Kafka may remove records before they are read");
+                bridge.deadLetters.gap(
+                        topic, "the topic is now compacted, so Kafka may remove records before they are read");
             }
         } catch (AuthorizationException _) {
             // Kafka's usual rights for a consumer leave this one out.

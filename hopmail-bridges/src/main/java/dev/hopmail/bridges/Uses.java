@@ -113,7 +113,8 @@ final class Uses {
         enter(naming, progress, filters, false);
     }
 
-    private void enter(String naming, String progress, List<String> filters, boolean notes) throws IOException, InterruptedException {
+    private void enter(String naming, String progress, List<String> filters, boolean notes)
+            throws IOException, InterruptedException {
         String keys = "uses/" + Owner.digest(List.of(naming)) + "/";
         Use mine = new Use(owner.id(), Owner.digest(List.of(progress)), head, tail, kept(filters));
         while (true) {
@@ -136,8 +137,9 @@ final class Uses {
                             .filter(use -> before == null || !before.mayMeet(use))
                             .toList());
             String expected = before == null ? "" : before.note();
-            if (!notes || RosterNotes.await(roster.swap(keys + place, expected, next.note()))
-                    .equals(next.note())) {
+            if (!notes
+                    || RosterNotes.await(roster.swap(keys + place, expected, next.note()))
+                            .equals(next.note())) {
                 return;
             }
         }
@@ -152,7 +154,10 @@ final class Uses {
                     && !owner.hasFeedsOf(use.owner())) {
                 uses.set(
                         place,
-                        notes ? Use.of(RosterNotes.await(roster.swap(keys + place, use.note(), use.ended().note()))) : use.ended());
+                        notes
+                                ? Use.of(RosterNotes.await(roster.swap(
+                                        keys + place, use.note(), use.ended().note())))
+                                : use.ended());
             }
         }
     }

@@ -61,7 +61,8 @@ final class BridgeDesk {
             return;
         }
         state.bridges.pulses().entrySet().stream()
-                .filter(pulse -> nowMicros - pulse.getValue() > SILENCE_MICROS && nowMicros - pulse.getValue() < FORGOTTEN_MICROS)
+                .filter(pulse -> nowMicros - pulse.getValue() > SILENCE_MICROS
+                        && nowMicros - pulse.getValue() < FORGOTTEN_MICROS)
                 .limit(MOST_ALERTS)
                 .forEach(pulse -> alerts.add(new DepotStatus.Alert(
                         "bridge-silent",

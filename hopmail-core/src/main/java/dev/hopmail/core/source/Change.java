@@ -50,6 +50,10 @@ public final class Change {
     static boolean mayBeOne(long first, long second) {
         long unlike = first ^ second;
         boolean alike = (unlike & DIGEST) == 0 || !hasDigest(first) || !hasDigest(second);
-        return alike && (first & second & TWOFOLD) != 0 && (unlike & TIMED) != 0 && (unlike & PROCESS) != 0 && isYoung(first | second);
+        return alike
+                && (first & second & TWOFOLD) != 0
+                && (unlike & TIMED) != 0
+                && (unlike & PROCESS) != 0
+                && isYoung(first | second);
     }
 }

@@ -11,6 +11,7 @@ import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.roster.protocol.RosterAnswer.BridgeNote;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.RosterRequest.SwapBridgeNote;
+import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +67,7 @@ class BridgeDeskTest {
 
     @Test
     void aBridgeThatFallsSilentHasAnAlertForADayUnlessItWasStopped() {
+        leader.roster.apply(new RosterRecord.LevelReached(9), leader.micros());
         List<String> groups = List.of("runs", "stopped", "cut");
         groups.forEach(group -> swap("admin/runs/kafka " + group, "", "runs"));
         swap("admin/runs/kafka stopped", "runs", "");
