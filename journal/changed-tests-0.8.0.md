@@ -114,3 +114,5 @@ Their author made these changes, and nobody else has read them yet.
 ## Questions and timers
 
 `caught-wait-limit-pauses-agent` reached the limit on timers with the questions of an earlier turn, which [no longer count](bugs/mail/question-for-each-waiting-message-pauses-agent.md). It now asks all 10,001 in one turn, and demands the same. It wants a second reader.
+
+`host-without-code-is-called-healthy` broke only the temporary folder, though a host first tries its own, so its trigger did nothing. It now breaks both, which is stricter.
