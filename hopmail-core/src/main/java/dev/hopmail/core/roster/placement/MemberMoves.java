@@ -33,13 +33,21 @@ final class MemberMoves {
     /** By region and server, the load that the server is to take if the region is lost. */
     private final Map<List<String>, Integer> inherited = new HashMap<>();
 
+    /** By server, the depots that this round takes from it to spread them. */
+    private final Map<String, Integer> left = new HashMap<>();
+
     private final List<Group> loans;
+    private final int fairShare;
 
     MemberMoves(Survey survey, Standings standings) {
         this.survey = survey;
         this.topology = survey.topology();
         this.standings = standings;
         loans = topology.map().groups().stream().filter(this::onLoan).toList();
+        int places = topology.usedDepots().stream()
+                .mapToInt(depot -> topology.members(depot).size())
+                .sum();
+        fairShare = Math.ceilDiv(places, topology.map().servers().size());
     }
 
     /** Replaces a member that stays behind, or a slow one without which the group cannot commit. */
@@ -117,8 +125,7 @@ final class MemberMoves {
     private Optional<Step> provideHeir(Group group) {
         String heir = group.members().get(1);
         String why = heir + (standings.unfit(heir) ? " is too slow" : " has no room") + " to take over";
-        Predicate<String> fit =
-                server -> standings.sound(server) && !standings.feeble(server) && couldInherit(server, group, 0);
+        Predicate<String> fit = server -> isFitHeir(server, group);
         Predicate<String> inLoan = server -> loans.stream()
                 .anyMatch(loan -> loan.members().getFirst().equals(server)
                         || survey.balance().usualLeader(loan).equals(server));
@@ -135,6 +142,46 @@ final class MemberMoves {
                 .or(() -> waits ? Optional.empty() : replace(group, heir, 1, fit.and(idle), Step.MEMBER, why));
         step.ifPresent(chosen -> inherit(chosen.to(), group));
         return step;
+    }
+
+    /**
+     * The remedy for slow spells that have heaped depots on some servers, each by a move that was right at the time. It comes
+     * after {@link #heirs}, whose plans it keeps.
+     */
+    Optional<Step> spread(Group group) {
+        if (!standings.large
+                || group.kind() != Kind.DEPOT
+                || group.moving()
+                || onLoan(group)
+                || Math.min(survey.steadyNanos(), survey.settledAge(group.id())) < LOAN_NANOS) {
+            return Optional.empty();
+        }
+        for (int place = group.members().size() - 1; place > 0; place--) {
+            String old = group.members().get(place);
+            int crowd = depotsOn(old);
+            boolean heir = place == 1;
+            Predicate<String> wanted = server -> depotsOn(server) < crowd - 1
+                    && standings.sound(server)
+                    && (!heir
+                            || (isFitHeir(server, group) && standings.loadBeside(server, group) < Standings.NO_DEPOT));
+            Optional<Step> step = crowd > fairShare
+                    ? replace(group, old, place, wanted, Step.MEMBER, old + " has " + crowd + " depots")
+                    : Optional.empty();
+            if (step.isPresent()) {
+                left.merge(old, 1, Integer::sum);
+                step.filter(_ -> heir).ifPresent(chosen -> inherit(chosen.to(), group));
+                return step;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private int depotsOn(String server) {
+        return topology.depotsOn(server).size() + standings.joined(server) - left.getOrDefault(server, 0);
+    }
+
+    private boolean isFitHeir(String server, Group group) {
+        return standings.sound(server) && !standings.feeble(server) && couldInherit(server, group, 0);
     }
 
     /** A group with most of its members in one region does not outlast that region anyway. */
@@ -196,9 +243,7 @@ final class MemberMoves {
                 .filter(name -> mayJoin(name, group) && wanted.test(name) && spreads(server(name), server(old), others))
                 .min(best.thenComparing(name -> !region(name).equals(region(old)))
                         // Otherwise slow spells would gather the depots on ever fewer servers.
-                        .thenComparingInt(name -> group.kind() == Kind.DEPOT
-                                ? topology.depotsOn(name).size() + standings.joined(name)
-                                : 0)
+                        .thenComparingInt(name -> group.kind() == Kind.DEPOT ? depotsOn(name) : 0)
                         .thenComparingInt(name -> topology.groupsOn(name) + standings.joined(name))
                         .thenComparingLong(name -> standings.server(name).lastingNanos()));
     }

@@ -88,6 +88,9 @@ public final class PlacementPlanner {
             batch = hosts.shed();
             if (batch.moves().isEmpty() && !planner.spend(members.heirs())) {
                 batch = hosts.tidy();
+                if (batch.moves().isEmpty()) {
+                    planner.spend(members::spread);
+                }
             }
         }
         return new Plan(planner.steps, batch);
