@@ -124,11 +124,13 @@ public final class EffectsOnce extends Checker implements Observer {
     private final World world;
 
     private final Deadlines deadlines;
+    private final RosterSilences silences;
 
-    EffectsOnce(World world, Deadlines deadlines) {
+    EffectsOnce(World world, Deadlines deadlines, RosterSilences silences) {
         super(world);
         this.world = world;
         this.deadlines = deadlines;
+        this.silences = silences;
     }
 
     /** The ids of the committed commands that have no outcome yet. */
@@ -230,8 +232,14 @@ public final class EffectsOnce extends Checker implements Observer {
     }
 
     private boolean blamesRoster(Entry entry, Outcome outcome) {
-        return outcome.detail().contains("holds could not be checked")
-                && (world.now() - recordedNanos(entry) >= LEAST_UNCHECKED_NANOS || !deadlines.clocksWereRight());
+        if (!outcome.detail().contains("holds could not be checked")) {
+            return false;
+        }
+        world.reach("a silent roster stopped a command");
+        require(
+                silences.anySince(recordedNanos(entry)),
+                () -> outcome.id() + " was given up for the roster's silence, though that answered");
+        return world.now() - recordedNanos(entry) >= LEAST_UNCHECKED_NANOS || !deadlines.clocksWereRight();
     }
 
     private void heard(String agent, String id, Outcome.Status status) {

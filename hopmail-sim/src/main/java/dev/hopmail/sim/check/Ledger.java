@@ -29,6 +29,8 @@ public final class Ledger implements Observer {
     /** True time goes on through a restore. */
     private final Deadlines deadlines;
 
+    private final RosterSilences silences;
+
     private @Nullable LongSupplier cuts;
     private Checkers checkers;
     private long lastId;
@@ -43,7 +45,7 @@ public final class Ledger implements Observer {
         final AppliedOnce appliedOnce = new AppliedOnce(world, purges);
         final OneIncarnation oneIncarnation = new OneIncarnation(world);
         final NeverLost neverLost = new NeverLost(world, letters, retiring, purges);
-        final EffectsOnce effectsOnce = new EffectsOnce(world, deadlines);
+        final EffectsOnce effectsOnce = new EffectsOnce(world, deadlines, silences);
         final HistoryOnce historyOnce = new HistoryOnce(world);
         final WholeCuts wholeCuts = new WholeCuts(world, appliedOnce);
         final RejectsOnRecord rejects = new RejectsOnRecord(world);
@@ -62,6 +64,7 @@ public final class Ledger implements Observer {
     public Ledger(World world) {
         this.world = world;
         deadlines = new Deadlines(world);
+        silences = new RosterSilences(world);
         checkers = new Checkers();
     }
 
@@ -226,6 +229,10 @@ public final class Ledger implements Observer {
 
     public NeverLost neverLost() {
         return checkers.neverLost;
+    }
+
+    public RosterSilences silences() {
+        return silences;
     }
 
     public EffectsOnce effectsOnce() {

@@ -16,12 +16,14 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -120,6 +122,12 @@ public final class Administrator {
     public void addBeside(SimServer neighbour) {
         ClusterMap.Server added = addSpare(neighbour.machine());
         String name = added.name();
+        Set<String> hindrances = new HashSet<>();
+        cluster.network().onHandled((_, _, frame) -> {
+            if (frame instanceof DistrictFrame.Stuck stuck) {
+                hindrances.add(stuck.why());
+            }
+        });
         order(new RosterRequest.AddServer(added, true), _ -> {
             // Behind the orders given meanwhile, so that those overlap with the moves.
             order(new ServerRequest.GetAudit(), answer -> {
@@ -127,7 +135,7 @@ public final class Administrator {
                 boolean taken = audit.stream()
                         .anyMatch(entry -> SHARE_ENDINGS.contains(entry.action())
                                 && entry.subject().equals(name));
-                sharePutOff = !taken && hostsTurnedBackFrom(name, audit);
+                sharePutOff = !taken && hostsTurnedBackFrom(name, audit, hindrances);
                 return taken;
             });
             return true;
@@ -139,14 +147,15 @@ public final class Administrator {
         return sharePutOff && !idle();
     }
 
-    private static boolean hostsTurnedBackFrom(String server, List<AuditEntry> audit) {
+    private static boolean hostsTurnedBackFrom(String server, List<AuditEntry> audit, Set<String> hindrances) {
         return audit.stream()
                 .filter(added ->
                         added.action().equals("add district") && added.detail().startsWith("on " + server + ","))
                 .anyMatch(added -> audit.stream()
                         .anyMatch(move -> move.action().equals("move hosts")
                                 && move.operator().equals("roster")
-                                && move.detail().startsWith(added.subject() + " to ")));
+                                && move.detail().startsWith(added.subject() + " to ")
+                                && hindrances.stream().anyMatch(move.detail()::endsWith)));
     }
 
     /** Adds the servers that groups of that size need, and waits until every group has it. */

@@ -54,6 +54,7 @@ public final class Devices {
             return true;
         });
         stage.ledger.effectsOnce().deadlines().watch(served);
+        stage.ledger.silences().watch(served);
     }
 
     private boolean strikes() {

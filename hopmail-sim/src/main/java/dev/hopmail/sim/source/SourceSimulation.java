@@ -40,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One seed in which two bridges read one topic at once under one name, and two hosts read one device's buffer, while agents are
@@ -128,17 +127,24 @@ public final class SourceSimulation {
             MemoryStore store = stormy.exceptionally(_ -> calm).getNow(calm);
             long backedUpAt = stormyAt.exceptionally(_ -> calmAt).getNow(calmAt);
             world.runFor(3 * World.SECOND);
+            boolean ordering = !cluster.administrator().idle();
             cluster.administrator().suspend();
-            List<@Nullable SimProcess> lives = serverLives(cluster);
+            Map<String, SimProcess> lives = serverLives(cluster);
             try {
                 restore(cluster, upgrade, store, backedUpAt);
             } catch (HopmailException refusal) {
                 // An order that was still on its way has added a server, or the upgrade has restarted one. The refusal
                 // says to run it again.
                 String why = String.valueOf(refusal.getMessage());
-                boolean restarted = why.contains("has been restarted")
-                        && !serverLives(cluster).equals(lives);
-                if (!restarted && !why.contains("has been added since the restore began")) {
+                boolean restarted = serverLives(cluster).entrySet().stream()
+                        .anyMatch(now -> why.contains(now.getKey() + " has been restarted")
+                                && !now.getValue().equals(lives.get(now.getKey())));
+                boolean added = ordering
+                        && cluster.topology().map().servers().stream()
+                                .map(server -> server.name())
+                                .filter(name -> cluster.founding().server(name) == null)
+                                .anyMatch(name -> why.contains(name + " has been added since the restore began"));
+                if (!restarted && !added) {
                     throw refusal;
                 }
                 restore(cluster, upgrade, store, backedUpAt);
@@ -152,10 +158,11 @@ public final class SourceSimulation {
         check(cluster);
     }
 
-    private static List<@Nullable SimProcess> serverLives(SimCluster cluster) {
-        return cluster.servers().stream()
-                .<@Nullable SimProcess>map(server -> server.machine().process())
-                .toList();
+    /** By name, the process of each server that runs. */
+    private static Map<String, SimProcess> serverLives(SimCluster cluster) {
+        Map<String, SimProcess> lives = new HashMap<>();
+        cluster.servers().forEach(server -> lives.compute(server.machine().name(), (_, _) -> server.machine().process()));
+        return lives;
     }
 
     private static void restore(SimCluster cluster, RollingUpgrade upgrade, MemoryStore store, long backedUpAt) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
@@ -75,7 +76,8 @@ public final class Network {
     private final Map<SimMachine, AccessLine> lines = new HashMap<>();
     private final Map<SimMachine, Long> trunkPackets = new HashMap<>();
     private BiFunction<SimMachine, Frame, Frame> forger = (_, frame) -> frame;
-    private Receipts receipts = (_, _, _) -> {};
+    private final List<Receipts> receipts = new ArrayList<>();
+    private final List<BiConsumer<SimNode, Frame>> senders = new ArrayList<>();
     private int fragmentBytes = Frame.FRAGMENT_BYTES;
     private Weather weather = Weather.CALM;
 
@@ -138,7 +140,18 @@ public final class Network {
     }
 
     public void onHandled(Receipts listener) {
-        receipts = listener;
+        receipts.add(listener);
+    }
+
+    /** Sees each frame that a node gives to a link, though it may never arrive. */
+    public void onSent(BiConsumer<SimNode, Frame> listener) {
+        senders.add(listener);
+    }
+
+    void sent(SimNode node, Frame frame) {
+        for (int i = 0; i < senders.size(); i++) {
+            senders.get(i).accept(node, frame);
+        }
     }
 
     public void untap(Tap tap) {
@@ -238,7 +251,7 @@ public final class Network {
         }
     }
 
-    boolean blocked(SimMachine from, SimMachine to) {
+    public boolean blocked(SimMachine from, SimMachine to) {
         for (int i = 0; i < cuts.size(); i++) {
             if (cuts.get(i).from.contains(from) && cuts.get(i).to.contains(to)) {
                 return true;
@@ -341,7 +354,9 @@ public final class Network {
         if (!link.ended() && admit(sender(link), to.process().machine(), frame, bytes)) {
             world.trace(() -> SimNode.name(sender(link), link.peerGroup()) + " > " + to + " " + Printer.print(frame));
             to.node().receive(link, asWanted(to.node(), forger.apply(sender(link), frame)));
-            receipts.handled(to, link, frame);
+            for (int i = 0; i < receipts.size(); i++) {
+                receipts.get(i).handled(to, link, frame);
+            }
         }
     }
 

@@ -164,6 +164,7 @@ public final class SimNode implements LinkOwner {
     public void sent(Frame frame, int bytes) {
         if (!(frame instanceof TrunkFrame)) {
             processor.charge(frame, bytes);
+            network.sent(this, frame);
         }
     }
 

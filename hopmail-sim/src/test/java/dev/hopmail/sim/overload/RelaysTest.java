@@ -47,7 +47,7 @@ final class RelaysTest {
             Tuning tuning = Tuning.DEFAULT.withGathering(80, freePackets, 100).withRouting(0, GAP_MILLIS, relayServers);
             fleet = fleet(SERVERS, DEPOTS, 1, tuning, beforeStart);
             all = fleet.team("all", 10 * DEPOTS, fleet.hosts);
-            all.rate(0, 150 * DEPOTS).rate(seconds, 0);
+            all.rate(0, 300 * DEPOTS).rate(seconds, 0);
             all.hopNanos = 5 * World.SECOND;
             pair = fleet.team("from", 5, fleet.hosts.subList(0, 1)).rate(0, 50).rate(seconds, 0);
             pair.receivers = fleet.team("to", 5, fleet.hosts.subList(1, 2));
@@ -105,7 +105,7 @@ final class RelaysTest {
         run.checks.drainsBy(8).queuesAreBounded().repeatsAreBounded();
 
         assertThat(run.fleet.count(Counter.RELAYS_SHUNNED)).isPositive();
-        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 500);
+        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 1_000);
         assertThat(run.fleet.traffic.perMille(990, run.all, 3, 5)).isLessThan(150);
     }
 
@@ -177,7 +177,7 @@ final class RelaysTest {
         run.checks.drainsBy(8);
 
         assertThat(passedBy(server)).isEqualTo(passed);
-        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 300);
+        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 600);
     }
 
     @Test

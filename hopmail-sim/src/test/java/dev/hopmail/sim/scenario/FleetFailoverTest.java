@@ -6,10 +6,12 @@ import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimSites;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.SiteLoss;
 import dev.hopmail.sim.world.World;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -40,5 +42,8 @@ class FleetFailoverTest {
         long took = world.now() - began;
         System.out.println(cluster.founding().map().groups().size() + " groups took " + took / World.MILLI + " ms");
         assertThat(took).isLessThan(10 * World.SECOND);
+        List<SimHost> left = cluster.hosts().stream().filter(host -> host.machine().up()).toList();
+        world.runUntil(() -> left.stream().allMatch(SimHost::ready), 10 * World.SECOND - took);
+        assertThat(left).isNotEmpty().allMatch(SimHost::ready);
     }
 }

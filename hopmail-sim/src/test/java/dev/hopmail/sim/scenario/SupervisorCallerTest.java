@@ -13,18 +13,24 @@ import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A caller does not wait on silent servers while another would answer. */
 class SupervisorCallerTest {
     private final Rig rig = new Rig();
 
-    @Test
-    void itGetsPastTwoServersThatLeaveItsHandshakeWaiting() {
+    /** A roster's leader that nobody new can reach gives up the lead, and drops a call meanwhile. */
+    @ParameterizedTest
+    @CsvSource({"true, 6", "false, 8"})
+    void itGetsPastTwoServersThatLeaveItsHandshakeWaiting(boolean leaderAnswers, int seconds) {
         rig.runSeconds(2);
         List<ClusterMap.Server> servers = rig.cluster.founding().map().servers();
-        // A leader that nobody new can reach would give up the lead, and drop a call meanwhile.
-        SimServer sound = rig.leaderOf(ClusterMap.ROSTER);
+        SimServer leader = rig.leaderOf(ClusterMap.ROSTER);
+        SimServer sound = rig.cluster.servers().stream()
+                .filter(server -> server.equals(leader) == leaderAnswers)
+                .findFirst()
+                .orElseThrow();
         // As with real sockets, whose dial to a frozen process fails only after 10 s.
         rig.cluster.servers().stream()
                 .filter(server -> !server.equals(sound))
@@ -41,7 +47,7 @@ class SupervisorCallerTest {
 
             rig.await(asker.call(new SupervisorRequest.Stopping(false), Duration.ofSeconds(10)));
 
-            assertThat(rig.world.now() - began).isLessThan(6 * World.SECOND);
+            assertThat(rig.world.now() - began).isLessThan(seconds * World.SECOND);
         }
     }
 }
