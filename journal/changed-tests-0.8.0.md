@@ -88,7 +88,7 @@ The record check failed on `18d3a575` with seed 84117, on three cores where it n
 The run ended before its restore. On the same cores `d2eb09bd` was late after the same episode, and recovered after 168 s.
 
 In the layout `upgrade`, seed 84118 on `bd2307a9` broke only I11, 60 times. Each was a replay that did not report a jump with 16 later ones, while a server still ran 0.7.0, which keeps no more.
-The judge had lost that excuse for every release. It has it back for that time alone, which is **weaker**, and wants a second reader. The same record then passes.
+The judge had lost that excuse for every release. It has it back for that time alone, which is **weaker**, and [right](#two-changes-that-lacked-a-second-reader). The same record then passes.
 
 These changes came later, and want a second reader.
 
@@ -116,3 +116,30 @@ Their author made these changes, and nobody else has read them yet.
 `caught-wait-limit-pauses-agent` reached the limit on timers with the questions of an earlier turn, which [no longer count](bugs/mail/question-for-each-waiting-message-pauses-agent.md). It now asks all 10,001 in one turn, and demands the same. It wants a second reader.
 
 `host-without-code-is-called-healthy` broke only the temporary folder, though a host first tries its own, so its trigger did nothing. It now breaks both, which is stricter.
+
+## Two changes that lacked a second reader
+
+A model that wrote neither read them.
+
+| Test | Verdict | Why |
+|---|---|---|
+| The judge's excuse for I11 during an upgrade | **Weaker**, and right | 0.7.0 keeps 16 gaps (`Progress.MOST_GAPS`), and no new code can change its answer. The excuse covers only a `duplicate` that names no jump, and ends with the last server's restart. `test_judge.py` has both sides. It does not ask which server led, and it counts later jumps when they are sent, not when they are saved |
+| `ShortGapsTest`, from 0.7 to 0.75 | **Weaker** for one leader, and stricter for the rest | The change of the product did break the old bound: a half-busy leader's median is now 0.704 of the usual. That is a small cost, which the commit did not state, and a further loss of 0.045 would now pass. The new case has 0.485 against 0.55, and the bound on reported load went from 8 to 6. No promise rests on either |
+
+## Checks that are strict again
+
+Their author made these changes, and nobody else has read them yet. [What is still loose](predictable-ci.md#what-is-still-loose) has the rest.
+
+| Test | Change |
+|---|---|
+| `EffectsOnce` | Stricter. "Holds could not be checked" needs a depot whose question went unanswered, or a roster that had no leader or was cut off. A new mutant is caught at seed 2, and was at seed 22 without this |
+| `Progress` | Stricter. A new server's share gets its ten minutes only after a move that was really called off |
+| `SourceSimulation` | Stricter. A refused restore must name a server that was restarted or added |
+| `RelaysTest`, `FleetFailoverTest`, `SupervisorCallerTest` | Stricter. They have the full load again, time the hosts again, and give a call 8 s when the roster's leader is silent |
+| The judge of deadlines | Stricter. A call has 0.3 s, where it had 3 s. It is timed by the kernel, since the mock read some calls 1.1 s late. A freeze excuses it only if it began by the deadline |
+| The judge of holds | Stricter. A hold whose release all depots confirmed stops no later command. A depot that missed a hold may fire only a command of under 6 s |
+| The plant `false receipt` | As strict. It now takes a number that was acknowledged. With another, the planted record broke nothing, and failed a sound run |
+| `parallel-roster-orders` | **Weaker** on a whole order's time. The 17 s now bound each call, and no longer the caller's own pauses between calls |
+| `restore-killed-at-each-step` | As strict. It keeps looking for a standstill, where it looked once |
+| `restart-during-waiting-move-stays-down` | As strict on its verdict, unless a server that the host cannot reach took over its depot. It waits 150 s for the alert that sets its scene, where it waited 40 |
+| `arrange_leaders` | **Weaker**. If eight restarts do not help, its script exits with 3 and is named, where it failed the run |

@@ -161,7 +161,9 @@ public final class SourceSimulation {
     /** By name, the process of each server that runs. */
     private static Map<String, SimProcess> serverLives(SimCluster cluster) {
         Map<String, SimProcess> lives = new HashMap<>();
-        cluster.servers().forEach(server -> lives.compute(server.machine().name(), (_, _) -> server.machine().process()));
+        cluster.servers()
+                .forEach(server -> lives.compute(
+                        server.machine().name(), (_, _) -> server.machine().process()));
         return lives;
     }
 

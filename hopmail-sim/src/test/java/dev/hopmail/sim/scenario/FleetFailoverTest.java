@@ -42,7 +42,8 @@ class FleetFailoverTest {
         long took = world.now() - began;
         System.out.println(cluster.founding().map().groups().size() + " groups took " + took / World.MILLI + " ms");
         assertThat(took).isLessThan(10 * World.SECOND);
-        List<SimHost> left = cluster.hosts().stream().filter(host -> host.machine().up()).toList();
+        List<SimHost> left =
+                cluster.hosts().stream().filter(host -> host.machine().up()).toList();
         world.runUntil(() -> left.stream().allMatch(SimHost::ready), 10 * World.SECOND - took);
         assertThat(left).isNotEmpty().allMatch(SimHost::ready);
     }
