@@ -10,7 +10,11 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.operate.Operator;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +28,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {HoldCommand.Add.class, HoldCommand.Release.class, HoldCommand.Listing.class})
 public final class HoldCommand {
     private static final int PENDING = 3;
+    private static final int MOST_REPEATED = 100;
 
     private HoldCommand() {}
 
@@ -83,7 +88,7 @@ public final class HoldCommand {
                         status.inForce()
                                 ? "It is in force: no attempt starts at what it covers."
                                 : "It is PENDING, so commands may still be sent. See: hopmail hold list");
-                explain(output, status);
+                explain(output, status, new HashSet<>());
                 if (status.attempts().isEmpty()
                         && status.inForce()
                         && status.depotsLacking().isEmpty()) {
@@ -153,11 +158,13 @@ public final class HoldCommand {
                         hold.reason());
             }
             table.print(output.out());
-            holds.forEach(status -> explain(output, status));
+            Set<HoldStatus.OpenAttempt> shown = Collections.newSetFromMap(new IdentityHashMap<>());
+            holds.forEach(status -> explain(output, status, shown));
         }
     }
 
-    private static void explain(Output output, HoldStatus status) {
+    /** Thousands of holds may cover the same attempts, so a long list leaves out those that have been {@code shown}. */
+    private static void explain(Output output, HoldStatus status, Set<HoldStatus.OpenAttempt> shown) {
         String hold = "Hold " + status.hold().id();
         if (!status.pendingHosts().isEmpty()) {
             output.line(hold + " waits for " + Names.summary(status.pendingHosts()) + ".");
@@ -172,13 +179,21 @@ public final class HoldCommand {
         if (!status.attempts().isEmpty()) {
             output.line(hold + " cannot call back these attempts, which may still land:");
             Table table = new Table("  DEVICE", "HOST", "COMMAND", "WHY");
-            status.attempts()
-                    .forEach(attempt -> table.row(
+            List<HoldStatus.OpenAttempt> rows = status.attempts().stream()
+                    .filter(attempt -> shown.add(attempt) || status.attempts().size() <= MOST_REPEATED)
+                    .toList();
+            rows.forEach(attempt -> table.row(
                             "  " + attempt.device(),
                             attempt.host().isEmpty() ? "any" : attempt.host(),
                             attempt.command(),
                             attempt.why()));
             table.print(output.out());
+            if (rows.size() < status.attempts().size()) {
+                output.line("  And " + (status.attempts().size() - rows.size()) + " of those that are listed above.");
+            }
+        }
+        if (status.attemptsOmitted() > 0) {
+            output.line("  And about " + status.attemptsOmitted() + " more. See: hopmail hold list");
         }
     }
 

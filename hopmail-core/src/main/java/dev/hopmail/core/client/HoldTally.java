@@ -111,6 +111,7 @@ final class HoldTally {
         List<String> unsynced = new ArrayList<>();
         List<Integer> lacking = new ArrayList<>();
         List<Integer> having = new ArrayList<>();
+        int omitted = 0;
         for (int depot : depots) {
             HoldAnswer.Aged aged = held.getOrDefault(depot, Map.of()).get(hold.id());
             if (aged == null) {
@@ -124,6 +125,7 @@ final class HoldTally {
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
             waitedFor(standing, aged, topology).forEach(unsynced::add);
             having.add(depot);
+ omitted += standing.attemptsOmitted();
         }
         List<String> pending =
                 pendingHosts.computeIfAbsent(new Wait(scope.region(), scope.host(), without, unsynced), this::hostsOf);
@@ -133,6 +135,6 @@ final class HoldTally {
                 pending,
                 lacking,
                 held.getOrDefault(ClusterMap.ROSTER, Map.of()).containsKey(hold.id()),
-                attempts.of(scope, having, lacking.isEmpty()));
+                attempts.of(scope, having, lacking.isEmpty()), omitted);
     }
 }

@@ -23,6 +23,7 @@ public sealed interface HoldAnswer extends Answer {
      * @param mapVersion the newest that the group has heard of
      * @param depots those in use, by its map
      * @param book the version of the roster's book that it has
+     * @param attemptsOmitted how many more it would list, were this not the answer to placing a hold
      */
     @Tag(200)
     @Since(8)
@@ -33,7 +34,8 @@ public sealed interface HoldAnswer extends Answer {
             List<HoldStatus.OpenAttempt> elsewhere,
             long mapVersion,
             List<Integer> depots,
-            long book)
+            long book,
+ @Since(9) int attemptsOmitted)
             implements HoldAnswer {
         /** Less than the time for which a leader remembers the attempts of an agent that has left. */
         private static final long MOST_RECALL_NANOS = 30_000_000_000L;

@@ -27,6 +27,12 @@ public record UnknownOutcome(
         return id + ' ';
     }
 
+    /** Of the id alone, since the digits in a device's name can cancel those of its command's number. */
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
     public boolean underWay() {
         return attempt != 0;
     }

@@ -64,6 +64,6 @@ final class HoldViews {
                 status.depotsLacking(),
                 status.rosterHasIt(),
                 status.attempts().subList(0, attempts),
-                status.attempts().size() - attempts);
+                status.attempts().size() - attempts + status.attemptsOmitted());
     }
 }

@@ -80,6 +80,7 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
@@ -320,7 +321,7 @@ public final class DepotLeader implements DepotEvents {
                                 state.outbound.departures(),
                                 List.copyOf(state.outbound.issued().keySet())))));
             case HoldRequest ofHolds ->
-                holds.call(caller, ofHolds, answer -> link.send(CallFrame.Return.of(id, answer)));
+                holds.call(caller, ofHolds, context.env().levels().has(Feature.BOUNDED_LISTS) && Feature.BOUNDED_LISTS.existsAt(link.peerRelease().newest()), answer -> link.send(CallFrame.Return.of(id, answer)));
             case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
                 context.confirm(() -> link.send(

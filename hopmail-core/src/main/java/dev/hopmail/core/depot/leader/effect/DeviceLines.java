@@ -30,7 +30,13 @@ final class DeviceLines {
         }
     }
 
-    record Command(String agent, long number) {}
+    record Command(String agent, long number) {
+        /** By the usual hash, the commands of all agents whose names end in a number would share a few buckets. */
+        @Override
+        public int hashCode() {
+            return agent.hashCode() * 0x9E3779B9 + Long.hashCode(number);
+        }
+    }
 
     private static final class Line {
         final Device device;

@@ -54,11 +54,12 @@ public final class HoldKeeper {
         this.reports = new HoldReports(context, state, hosts);
     }
 
-    public void call(Identity caller, HoldRequest request, Consumer<Answer> reply) {
+    /** {@code brief} says whether the caller can be told that attempts are left out. */
+    public void call(Identity caller, HoldRequest request, boolean brief, Consumer<Answer> reply) {
         try {
             switch (request) {
-                case HoldRequest.Place place -> place(caller, place, reply);
-                case HoldRequest.Read(String id) -> context.confirm(() -> reply.accept(reports.standing(id)));
+                case HoldRequest.Place place -> place(caller, place, brief, reply);
+                case HoldRequest.Read(String id) -> context.confirm(() -> reply.accept(reports.standing(id, false)));
                 case HoldRequest.Release _, HoldRequest.Recall _ ->
                     throw new IllegalArgumentException("only the roster releases a hold");
             }
@@ -69,10 +70,10 @@ public final class HoldKeeper {
         }
     }
 
-    private void place(Identity caller, HoldRequest.Place place, Consumer<Answer> reply) {
+    private void place(Identity caller, HoldRequest.Place place, boolean brief, Consumer<Answer> reply) {
         Hold hold = place.hold(caller.name(), context.env().micros());
         holds.book.admit(hold, place.confined(), context.topology());
-        Runnable answer = () -> reply.accept(reports.standing(hold.id()));
+        Runnable answer = () -> reply.accept(reports.standing(hold.id(), brief));
         if (holds.book.lacks(hold)) {
             adopt(List.of(hold));
             context.afterCommit(answer);

@@ -19,7 +19,10 @@ import dev.hopmail.core.hold.HoldSet;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Lease;
+import dev.hopmail.core.hold.UnknownOutcome;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +38,9 @@ import java.util.stream.Stream;
  */
 final class HoldReports {
     private static final long LONGEST_LEASE_NANOS = Lease.outlastedNanos(Lease.MOST_EXTENSIONS);
+
+    /** Whoever places a hold asks again and again, and must soon hear that it is in force. */
+    private static final int MOST_IN_BRIEF = 1_000;
 
     /** A command with an attempt that may still land, whose agent came to this leader or left it at that time. */
     private record Open(String agent, Effects.Pending effect, long sinceNanos) {
@@ -88,10 +94,16 @@ final class HoldReports {
     }
 
     /** About that hold, or about all for an empty id. */
-    HoldAnswer.Standing standing(String id) {
+    HoldAnswer.Standing standing(String id, boolean brief) {
         HoldSet asked = state.holds.book.active().only(id);
         BiPredicate<String, String> covered = coverage(asked);
         List<Open> open = asked.isEmpty() ? List.of() : open();
+        // Those that are under way come first.
+        List<HoldStatus.OpenAttempt> attempts = open.stream().sorted(Comparator.comparing(each -> each.effect().attempts().holders().latest() == null))
+                .flatMap(HoldReports::attemptsOf)
+                .filter(attempt -> covered.test(attempt.host(), attempt.device()))
+                .toList();
+        int listed = brief ? Math.min(MOST_IN_BRIEF, attempts.size()) : attempts.size();
         long now = context.env().nanos();
         Topology topology = context.topology();
         long newestMap =
@@ -102,15 +114,11 @@ final class HoldReports {
                                 hold, (now - committedNanos.getOrDefault(hold.id(), ledNanos)) / 1_000))
                         .toList(),
                 asked.isEmpty() ? Map.of() : waitMicros(covered, open),
-                open.stream()
-                        .flatMap(HoldReports::attemptsOf)
-                        .filter(attempt -> covered.test(attempt.host(), attempt.device()))
-                        .distinct()
-                        .toList(),
-                asked.isEmpty() ? List.of() : elsewhere(covered),
+                attempts.stream().limit(listed).distinct().toList(),
+                asked.isEmpty() ? List.of() : elsewhere(asked, covered, brief),
                 newestMap,
                 topology.usedDepots(),
-                state.holds.version());
+                state.holds.version(), attempts.size() - listed);
     }
 
     private List<Open> open() {
@@ -127,12 +135,19 @@ final class HoldReports {
         return open;
     }
 
-    private List<HoldStatus.OpenAttempt> elsewhere(BiPredicate<String, String> covered) {
-        return state.unknownOutcomes
+    /** Every depot knows all the outcomes that have no host, so it names only some, besides those at a device that is held by name. */
+    private List<HoldStatus.OpenAttempt> elsewhere(HoldSet holds, BiPredicate<String, String> covered, boolean brief) {
+        Map<Boolean, List<UnknownOutcome>> particular = state.unknownOutcomes
                 .after("")
                 .filter(outcome -> !outcome.underWay()
                         && state.agent(outcome.agent()) == null
                         && covered.test(outcome.host(), outcome.device()))
+                .limit(brief ? MOST_IN_BRIEF : Long.MAX_VALUE)
+                .collect(Collectors.partitioningBy(outcome -> !outcome.host().isEmpty()
+                        || holds.naming(outcome.device()).findAny().isPresent()));
+        return Stream.concat(
+                        particular.getOrDefault(true, List.of()).stream(),
+                        particular.getOrDefault(false, List.of()).stream().limit(MOST_IN_BRIEF))
                 .map(outcome -> new HoldStatus.OpenAttempt(
                         outcome.agent(),
                         outcome.id(),
