@@ -10,6 +10,8 @@ import org.agrona.collections.LongArrayQueue;
  */
 final class LineProbe {
     private static final int FIRST_WINDOW_BYTES = 8 << 10;
+    // A quarter of the thinnest line.
+    private static final long UNMEASURED_NANOS_PER_BYTE = 500_000;
     private static final long QUEUE_NANOS = 500_000_000;
     private static final long UNANSWERED_NANOS = 15_000_000_000L;
 
@@ -22,7 +24,11 @@ final class LineProbe {
     private long bytes;
     private long quickestNanos = UNANSWERED_NANOS;
 
-    LineProbe(int pieceBytes) {
+    /** When even the thinnest line will have carried the unmeasured copies. */
+    private long clearNanos;
+
+    LineProbe(int pieceBytes, long nanos) {
+        clearNanos = nanos;
         wideBytes = 2L * pieceBytes;
     }
 
@@ -37,6 +43,16 @@ final class LineProbe {
     /** The size of the piece that may go now, or 0. */
     int nextBytes() {
         return bytes + windowBytes / 2 <= windowBytes ? (int) (windowBytes / 2) : 0;
+    }
+
+    /** Whether a small copy may go whole, though that gets no answer. If so, it is counted. */
+    boolean spares(int copyBytes, long nanos) {
+        long owedNanos = Math.max(0, clearNanos - nanos);
+        if (owedNanos > FIRST_WINDOW_BYTES * UNMEASURED_NANOS_PER_BYTE) {
+            return false;
+        }
+        clearNanos = nanos + owedNanos + copyBytes * UNMEASURED_NANOS_PER_BYTE;
+        return true;
     }
 
     void sent(int pieceBytes, long nanos) {

@@ -12,6 +12,7 @@ import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
@@ -39,6 +40,8 @@ final class Loads {
     // Hosts with loads that wait or are under way. The one that has waited longest for a turn is first.
     private final LinkedHashMap<HostSession, Line> lines = new LinkedHashMap<>();
     private final Map<Uplinks.Uplink, LineProbe> probes = new WeakHashMap<>();
+    // Small copies need no room, and wait only for their line's probe.
+    private final Map<Uplinks.Uplink, ArrayDeque<Loading>> small = new LinkedHashMap<>();
     private long bytes;
 
     Loads(GroupContext<?> context, Consumer<Resident> onLoaded) {
@@ -49,16 +52,38 @@ final class Loads {
     void add(Resident agent, HostSession session, Uplinks.Uplink uplink) {
         Loading loading = new Loading(agent, session, uplink);
         if (agent.memory().bytes() <= Math.min(SMALL_BYTES, context.tuning().pieceBytes())) {
-            loading.begin(null);
+            small.computeIfAbsent(uplink, _ -> new ArrayDeque<>(1)).add(loading);
+            beginSmall(uplink);
         } else {
             lines.computeIfAbsent(session, _ -> new Line()).waiting.add(loading);
-            admit();
+            beginLarge();
         }
     }
 
     /** Begins as many as there is room for, taking hosts in turn. */
     void admit() {
+        if (!small.isEmpty()) {
+            List.copyOf(small.keySet()).forEach(this::beginSmall);
+        }
+        beginLarge();
+    }
+
+    private void beginLarge() {
         while (!lines.isEmpty() && beginOne()) {}
+    }
+
+    /** One after another. */
+    private void beginSmall(Uplinks.Uplink uplink) {
+        for (ArrayDeque<Loading> waiting; (waiting = small.get(uplink)) != null; ) {
+            Loading first = waiting.element();
+            if (first.wanted() && first.pieces != null) {
+                return;
+            } else if (first.wanted() && first.sentBytes == 0) {
+                first.begin(null);
+            } else if (waiting.remove(first) && waiting.isEmpty()) {
+                small.remove(uplink);
+            }
+        }
     }
 
     private boolean beginOne() {
@@ -95,7 +120,7 @@ final class Loads {
             return null;
         }
         LineProbe probe = probes.computeIfAbsent(
-                uplink, _ -> new LineProbe(context.tuning().pieceBytes()));
+                uplink, _ -> new LineProbe(context.tuning().pieceBytes(), context.env().nanos()));
         return probe.over(context.env().nanos()) ? null : probe;
     }
 
@@ -107,6 +132,9 @@ final class Loads {
         Loading loading = underWay.get(attachment);
         if (loading != null && loading.session == session) {
             loading.taken();
+        }
+        if (session.uplink != null) {
+            beginSmall(session.uplink);
         }
     }
 
@@ -196,7 +224,11 @@ final class Loads {
 
         /** Says whether the line's probe decides, and if so sends what that allows. */
         private boolean sentInProbe(Pieces copy) {
-            LineProbe probe = charged == null ? null : probeOf(uplink);
+            LineProbe probe = probeOf(uplink);
+            boolean whole = charged == null && sentBytes == 0 && copy.bytes() <= context.tuning().pieceBytes();
+            if (probe != null && whole && probe.spares(copy.bytes(), context.env().nanos())) {
+                return false;
+            }
             while (probe != null && pieces != null && probe.nextBytes() > 0) {
                 startNanos = context.env().nanos();
                 // A copy that came in one piece would get no answer.
