@@ -39,6 +39,9 @@ final class HoldCalls {
     private static final long LISTING_NANOS = 3_000_000_000L;
     private static final long POLL_NANOS = 50_000_000;
 
+    /** Each answer names the hosts that it waits for, so the more those are, the less often depots are asked. */
+    private static final long PAUSE_NANOS_PER_HOST = 50_000;
+
     private final Env env;
     private final Calls calls;
     private final HoldRequest request;
@@ -57,6 +60,9 @@ final class HoldCalls {
 
     /** By depot, since when that answer tells of the agents that have left it. */
     private final Map<Integer, Long> recallsNanos = new HashMap<>();
+
+    /** By depot, when it may be asked again. */
+    private final Map<Integer, Long> dueNanos = new HashMap<>();
 
     private long pendingNanos;
 
@@ -96,7 +102,8 @@ final class HoldCalls {
         if (allHeard() && !refusals.isEmpty() && answers.keySet().stream().allMatch(this::isSettled)) {
             return true;
         }
-        if (tally().statuses().stream().noneMatch(HoldStatus::inForce)) {
+        boolean waits = answers.values().stream().anyMatch(each -> !each.holds().isEmpty() && !settled.test(each));
+        if (waits || tally().statuses().stream().noneMatch(HoldStatus::inForce)) {
             pendingNanos = env.nanos();
             return false;
         }
@@ -173,13 +180,26 @@ final class HoldCalls {
         Set<Integer> outrun = outrun();
         List.copyOf(asked).stream()
                 .filter(group -> !busy.contains(group) && !refusals.containsKey(group))
-                .filter(group -> !isSettled(group) || outrun.contains(group))
+                .filter(group -> outrun.contains(group) || (isDue(group) && !isSettled(group)))
                 .forEach(this::ask);
         if (!refreshing && !tally().mapIsCurrent()) {
             refreshing = true;
             var _ = calls.topology().whenComplete((_, _) -> refreshing = false);
         }
         calls.sleep(POLL_NANOS, () -> poll(waitNanos, finished));
+    }
+
+    private boolean isDue(int group) {
+        return env.nanos() - dueNanos.getOrDefault(group, beganNanos) >= 0;
+    }
+
+    /** Never past the end of a host's wait, so that the pause delays no hold on hosts that are down. */
+    private long pauseNanos(HoldAnswer.Standing standing) {
+        long hosts = answers.values().stream().mapToLong(each -> each.waitMicros().size()).sum();
+        long age = standing.holds().stream().mapToLong(HoldAnswer.Aged::ageMicros).max().orElse(0);
+        long leftMicros = standing.waitMicros().values().stream().mapToLong(wait -> wait - age).min().orElse(0);
+        long pause = Math.min(hosts * PAUSE_NANOS_PER_HOST, TimeUnit.MICROSECONDS.toNanos(leftMicros) );
+        return pause > POLL_NANOS ? pause : 0;
     }
 
     private void ask(int group) {
@@ -190,6 +210,7 @@ final class HoldCalls {
             if (answer instanceof HoldAnswer.Standing standing) {
                 answers.put(group, standing);
                 asked.addAll(standing.depots());
+                dueNanos.put(group, env.nanos() + pauseNanos(standing));
                 if (group != ClusterMap.ROSTER && !standing.holds().isEmpty()) {
                     askedNanos.put(group, sentNanos);
                     recallsNanos.put(group, env.nanos() - standing.recallNanos());

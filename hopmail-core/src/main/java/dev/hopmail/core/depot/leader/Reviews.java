@@ -20,6 +20,9 @@ import java.util.Set;
 final class Reviews {
     private static final long NANOS_PER_DEVICE = 10_000;
 
+    /** With more devices than this due, all reviews wait longer in proportion. So many large agents cost no more than one. */
+    private static final long DEVICES_AT_FULL_PACE = 10_000;
+
     private final Env env;
     private final List<Reviewer> ofDevices;
     private final List<Reviewer> others;
@@ -27,6 +30,8 @@ final class Reviews {
 
     /** Those whose devices are due to be reviewed. */
     private final Set<Resident> paced = new HashSet<>();
+
+    private long pacedDevices;
 
     /** Reviewers run in the order given. {@code ofDevices} are those that look at each of an agent's devices. */
     Reviews(Env env, List<Reviewer> ofDevices, List<Reviewer> others) {
@@ -62,8 +67,11 @@ final class Reviews {
             review(agent, ofDevices);
         } else if (paced.add(agent)) {
             AgentSession stay = AgentSession.of(agent);
-            env.schedule(NANOS_PER_DEVICE * agent.effects.devices(), () -> {
+            long devices = agent.effects.devices();
+            pacedDevices += devices;
+            env.schedule(NANOS_PER_DEVICE * devices * Math.max(1, pacedDevices / DEVICES_AT_FULL_PACE), () -> {
                 paced.remove(agent);
+                pacedDevices -= devices;
                 if (agent.session == stay) {
                     review(agent, ofDevices);
                 }

@@ -21,7 +21,6 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Lease;
 import dev.hopmail.core.hold.UnknownOutcome;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,6 +52,15 @@ final class HoldReports {
             return parcel.cargo() instanceof AgentImage agent
                     ? among(agent.name(), agent.effects().pending().stream(), sinceNanos)
                     : Stream.empty();
+        }
+
+        boolean isUnderWay() {
+            return effect.attempts().holders().latest() != null;
+        }
+
+        /** Good enough for a count. */
+        boolean isCovered(BiPredicate<String, String> covered) {
+            return covered.test(effect.act().host(), effect.act().device());
         }
 
         String id() {
@@ -99,11 +107,15 @@ final class HoldReports {
         BiPredicate<String, String> covered = coverage(asked);
         List<Open> open = asked.isEmpty() ? List.of() : open();
         // Those that are under way come first.
-        List<HoldStatus.OpenAttempt> attempts = open.stream().sorted(Comparator.comparing(each -> each.effect().attempts().holders().latest() == null))
+        List<HoldStatus.OpenAttempt> attempts = Stream.concat(open.stream().filter(Open::isUnderWay), open.stream().filter(each -> !each.isUnderWay()))
                 .flatMap(HoldReports::attemptsOf)
                 .filter(attempt -> covered.test(attempt.host(), attempt.device()))
+                .limit(brief ? MOST_IN_BRIEF + 1 : Long.MAX_VALUE)
                 .toList();
         int listed = brief ? Math.min(MOST_IN_BRIEF, attempts.size()) : attempts.size();
+        long omitted = listed == attempts.size()
+                ? 0
+                : Math.max(1, open.stream().filter(each -> each.isCovered(covered)).count() - listed);
         long now = context.env().nanos();
         Topology topology = context.topology();
         long newestMap =
@@ -113,12 +125,12 @@ final class HoldReports {
                         .map(hold -> new HoldAnswer.Aged(
                                 hold, (now - committedNanos.getOrDefault(hold.id(), ledNanos)) / 1_000))
                         .toList(),
-                asked.isEmpty() ? Map.of() : waitMicros(covered, open),
+                asked.isEmpty() ? Map.of() : waitMicros(asked, covered, open),
                 attempts.stream().limit(listed).distinct().toList(),
                 asked.isEmpty() ? List.of() : elsewhere(asked, covered, brief),
                 newestMap,
                 topology.usedDepots(),
-                state.holds.version(), attempts.size() - listed);
+                state.holds.version(), (int) omitted);
     }
 
     private List<Open> open() {
@@ -167,9 +179,14 @@ final class HoldReports {
                 || holds.naming(device).anyMatch(hold -> topology.mayCover(hold.scope(), host));
     }
 
-    private Map<String, Long> waitMicros(BiPredicate<String, String> covered, List<Open> open) {
+    private Map<String, Long> waitMicros(HoldSet holds, BiPredicate<String, String> covered, List<Open> open) {
         Map<String, Long> waits = new TreeMap<>();
+        // A hold on one host waits for no other.
+        String only = holds.all().size() == 1 ? holds.all().getFirst().scope().host() : "";
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
+            if (!only.isEmpty() && !only.equals(host.name())) {
+                continue;
+            }
             HostSession session = hosts.find(host.name());
             if (session == null || !session.holds.inStep()) {
                 waits.put(host.name(), Lease.outlastedNanos(0) / 1_000);
