@@ -13,6 +13,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupFrame;
@@ -612,7 +613,7 @@ public final class Roster implements Service<RosterRecord> {
                 describe(
                         new RosterRecord.Described(
                                 caller,
-                                StrayStations.sifted(describe.profile(), state.topology()),
+                                StrayStations.sifted(describe.profile(), newestTopology()),
                                 state.knowsSpools() ? describe.life() : SpoolLife.NONE),
                         reply);
             }
@@ -666,7 +667,12 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     private boolean isHost(String name) {
-        return (state.founded() ? state.topology() : context.topology()).host(name) != null;
+        return newestTopology().host(name) != null;
+    }
+
+    /** Hosts may speak before the first map has committed. */
+    private Topology newestTopology() {
+        return state.founded() ? state.topology() : context.topology();
     }
 
     private void describe(RosterRecord.Described described, Consumer<Answer> reply) {

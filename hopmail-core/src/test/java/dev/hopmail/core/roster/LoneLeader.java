@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +88,15 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     LoneLeader(ClusterMap map) {
+        this(map, _ -> {});
+    }
+
+    /** {@code early} runs before the first map has committed. */
+    LoneLeader(ClusterMap map, Consumer<Roster> early) {
         seed = new Topology(map);
         roster = new Roster(this);
         roster.lead();
+        early.accept(roster);
         commit();
         map.servers().forEach(server -> up(server.name()));
     }
