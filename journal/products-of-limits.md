@@ -29,7 +29,7 @@ A digest is a sum, so the depot can find what a host lacks with no history. It l
 | A window that follows the delay | A busy leader also answers late. The window would shrink to a few kilobytes just as thousands of agents were rescued |
 | A window that only grows, for each link | Chosen. 500 kB crossed 64 kbit/s in 81 s with a queue of 4 s, against 104 to 139 s. At 256 KiB it limits nothing any more |
 
-Agents of up to 16 KiB are still sent unpaced.
+Small agents [share that window](bugs/memory/small-loads-fail-their-host.md) when they come in a crowd.
 
 ## Tails below the last eighth
 

@@ -183,10 +183,10 @@ public final class HoldCommand {
                     .filter(attempt -> shown.add(attempt) || status.attempts().size() <= MOST_REPEATED)
                     .toList();
             rows.forEach(attempt -> table.row(
-                            "  " + attempt.device(),
-                            attempt.host().isEmpty() ? "any" : attempt.host(),
-                            attempt.command(),
-                            attempt.why()));
+                    "  " + attempt.device(),
+                    attempt.host().isEmpty() ? "any" : attempt.host(),
+                    attempt.command(),
+                    attempt.why()));
             table.print(output.out());
             if (rows.size() < status.attempts().size()) {
                 output.line("  And " + (status.attempts().size() - rows.size()) + " of those that are listed above.");

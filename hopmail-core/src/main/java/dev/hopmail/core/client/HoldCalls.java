@@ -195,10 +195,18 @@ final class HoldCalls {
 
     /** Never past the end of a host's wait, so that the pause delays no hold on hosts that are down. */
     private long pauseNanos(HoldAnswer.Standing standing) {
-        long hosts = answers.values().stream().mapToLong(each -> each.waitMicros().size()).sum();
-        long age = standing.holds().stream().mapToLong(HoldAnswer.Aged::ageMicros).max().orElse(0);
-        long leftMicros = standing.waitMicros().values().stream().mapToLong(wait -> wait - age).min().orElse(0);
-        long pause = Math.min(hosts * PAUSE_NANOS_PER_HOST, TimeUnit.MICROSECONDS.toNanos(leftMicros) );
+        long hosts = answers.values().stream()
+                .mapToLong(each -> each.waitMicros().size())
+                .sum();
+        long age = standing.holds().stream()
+                .mapToLong(HoldAnswer.Aged::ageMicros)
+                .max()
+                .orElse(0);
+        long leftMicros = standing.waitMicros().values().stream()
+                .mapToLong(wait -> wait - age)
+                .min()
+                .orElse(0);
+        long pause = Math.min(hosts * PAUSE_NANOS_PER_HOST, TimeUnit.MICROSECONDS.toNanos(leftMicros));
         return pause > POLL_NANOS ? pause : 0;
     }
 

@@ -125,7 +125,7 @@ final class HoldTally {
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
             waitedFor(standing, aged, topology).forEach(unsynced::add);
             having.add(depot);
- omitted += standing.attemptsOmitted();
+            omitted += standing.attemptsOmitted();
         }
         List<String> pending =
                 pendingHosts.computeIfAbsent(new Wait(scope.region(), scope.host(), without, unsynced), this::hostsOf);
@@ -135,6 +135,7 @@ final class HoldTally {
                 pending,
                 lacking,
                 held.getOrDefault(ClusterMap.ROSTER, Map.of()).containsKey(hold.id()),
-                attempts.of(scope, having, lacking.isEmpty()), omitted);
+                attempts.of(scope, having, lacking.isEmpty()),
+                omitted);
     }
 }

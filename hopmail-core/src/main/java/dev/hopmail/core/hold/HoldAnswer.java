@@ -35,7 +35,7 @@ public sealed interface HoldAnswer extends Answer {
             long mapVersion,
             List<Integer> depots,
             long book,
- @Since(9) int attemptsOmitted)
+            @Since(9) int attemptsOmitted)
             implements HoldAnswer {
         /** Less than the time for which a leader remembers the attempts of an agent that has left. */
         private static final long MOST_RECALL_NANOS = 30_000_000_000L;

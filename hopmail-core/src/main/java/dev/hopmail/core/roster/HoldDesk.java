@@ -70,7 +70,8 @@ final class HoldDesk {
                 List.of(),
                 state.version(),
                 state.founded() ? state.topology().usedDepots() : List.of(),
-                state.holds.version(), 0);
+                state.holds.version(),
+                0);
     }
 
     /** Takes those that are new to it. The audit trail names whoever placed each, wherever that was. */

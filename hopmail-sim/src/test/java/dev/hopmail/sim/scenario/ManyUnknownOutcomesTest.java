@@ -78,7 +78,10 @@ class ManyUnknownOutcomesTest extends HeldGrid {
     }
 
     private static long hashes(IntFunction<Object> key) {
-        return IntStream.range(1_000, 10_000).map(i -> key.apply(i).hashCode()).distinct().count();
+        return IntStream.range(1_000, 10_000)
+                .map(i -> key.apply(i).hashCode())
+                .distinct()
+                .count();
     }
 
     private int mostInOneAnswer() {

@@ -80,12 +80,12 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.hold.PollFrame;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
@@ -321,7 +321,13 @@ public final class DepotLeader implements DepotEvents {
                                 state.outbound.departures(),
                                 List.copyOf(state.outbound.issued().keySet())))));
             case HoldRequest ofHolds ->
-                holds.call(caller, ofHolds, context.env().levels().has(Feature.BOUNDED_LISTS) && Feature.BOUNDED_LISTS.existsAt(link.peerRelease().newest()), answer -> link.send(CallFrame.Return.of(id, answer)));
+                holds.call(
+                        caller,
+                        ofHolds,
+                        context.env().levels().has(Feature.BOUNDED_LISTS)
+                                && Feature.BOUNDED_LISTS.existsAt(
+                                        link.peerRelease().newest()),
+                        answer -> link.send(CallFrame.Return.of(id, answer)));
             case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
                 context.confirm(() -> link.send(

@@ -16,12 +16,11 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldSet;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Lease;
-import dev.hopmail.core.hold.UnknownOutcome;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -107,7 +107,8 @@ final class HoldReports {
         BiPredicate<String, String> covered = coverage(asked);
         List<Open> open = asked.isEmpty() ? List.of() : open();
         // Those that are under way come first.
-        List<HoldStatus.OpenAttempt> attempts = Stream.concat(open.stream().filter(Open::isUnderWay), open.stream().filter(each -> !each.isUnderWay()))
+        List<HoldStatus.OpenAttempt> attempts = Stream.concat(
+                        open.stream().filter(Open::isUnderWay), open.stream().filter(each -> !each.isUnderWay()))
                 .flatMap(HoldReports::attemptsOf)
                 .filter(attempt -> covered.test(attempt.host(), attempt.device()))
                 .limit(brief ? MOST_IN_BRIEF + 1 : Long.MAX_VALUE)
@@ -115,7 +116,8 @@ final class HoldReports {
         int listed = brief ? Math.min(MOST_IN_BRIEF, attempts.size()) : attempts.size();
         long omitted = listed == attempts.size()
                 ? 0
-                : Math.max(1, open.stream().filter(each -> each.isCovered(covered)).count() - listed);
+                : Math.max(
+                        1, open.stream().filter(each -> each.isCovered(covered)).count() - listed);
         long now = context.env().nanos();
         Topology topology = context.topology();
         long newestMap =
@@ -130,7 +132,8 @@ final class HoldReports {
                 asked.isEmpty() ? List.of() : elsewhere(asked, covered, brief),
                 newestMap,
                 topology.usedDepots(),
-                state.holds.version(), (int) omitted);
+                state.holds.version(),
+                (int) omitted);
     }
 
     private List<Open> open() {

@@ -120,7 +120,8 @@ final class Loads {
             return null;
         }
         LineProbe probe = probes.computeIfAbsent(
-                uplink, _ -> new LineProbe(context.tuning().pieceBytes(), context.env().nanos()));
+                uplink,
+                _ -> new LineProbe(context.tuning().pieceBytes(), context.env().nanos()));
         return probe.over(context.env().nanos()) ? null : probe;
     }
 
@@ -225,8 +226,12 @@ final class Loads {
         /** Says whether the line's probe decides, and if so sends what that allows. */
         private boolean sentInProbe(Pieces copy) {
             LineProbe probe = probeOf(uplink);
-            boolean whole = charged == null && sentBytes == 0 && copy.bytes() <= context.tuning().pieceBytes();
-            if (probe != null && whole && probe.spares(copy.bytes(), context.env().nanos())) {
+            boolean whole = charged == null
+                    && sentBytes == 0
+                    && copy.bytes() <= context.tuning().pieceBytes();
+            if (probe != null
+                    && whole
+                    && probe.spares(copy.bytes(), context.env().nanos())) {
                 return false;
             }
             while (probe != null && pieces != null && probe.nextBytes() > 0) {
