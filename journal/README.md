@@ -208,6 +208,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Holds](holds.md) |
 | | [Loopholes in holds](loopholes-in-holds.md) |
 | | [Rights](rights.md) |
+| | [Sign-on against Keycloak](sign-on-with-keycloak.md) |
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |
 | | [Thin and metered lines](thin-lines.md) |
 | | [The spool](spool.md) |
