@@ -4,7 +4,15 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.runtime.tls.Credentials;
+import dev.hopmail.core.codec.Codec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -33,6 +41,32 @@ public record Kit(
     private static final String STATION = "iec104";
     private static final List<String> FILES =
             List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
+
+    /** What a token of 0.7.0 could hold, which its {@code join} reads only uncompressed. */
+    private static final int MOST_PLAIN_BYTES = 1_000_000;
+
+    /** A server's kit lists every host, and a whole fleet fits a token only if it is compressed. */
+    public byte[] toBytes() {
+        byte[] plain = Codec.of(Kit.class).encode(this);
+        if (plain.length <= MOST_PLAIN_BYTES) {
+            return plain;
+        }
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(packed)) {
+            out.write(plain);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return packed.toByteArray();
+    }
+
+    public static Kit fromBytes(byte[] bytes) {
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+            return Codec.of(Kit.class).decode(in.readAllBytes());
+        } catch (IOException _) {
+            return Codec.of(Kit.class).decode(bytes);
+        }
+    }
 
     /** Packs those identities of a cluster's folder. */
     public static Kit pack(ClusterFolder from, ClusterFile file, Collection<String> names) throws IOException {

@@ -63,8 +63,7 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
                     certificate.getEncoded(),
                     pair.getPrivate().getEncoded(),
                     secret);
-            byte[] sealed = token.cipher(Cipher.ENCRYPT_MODE)
-                    .doFinal(Codec.of(Kit.class).encode(kit));
+            byte[] sealed = token.cipher(Cipher.ENCRYPT_MODE).doFinal(kit.toBytes());
             String subject = TokenSubject.of(holders).text();
             operator.ask(new RosterRequest.PutToken(
                     ticket, subject, sealed, Math.clamp(validity.toSeconds(), 0, Integer.MAX_VALUE)));
@@ -106,7 +105,7 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
             }
             Credentials.save(
                     pass, issuer, own, KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
-            Kit kit = Codec.of(Kit.class).decode(cipher(Cipher.DECRYPT_MODE).doFinal(fetch(pass, timeout)));
+            Kit kit = Kit.fromBytes(cipher(Cipher.DECRYPT_MODE).doFinal(fetch(pass, timeout)));
             kit.unpack(into);
             return kit;
         } catch (GeneralSecurityException e) {

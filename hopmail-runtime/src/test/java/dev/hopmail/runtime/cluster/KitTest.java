@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.tls.Credentials;
@@ -47,6 +48,25 @@ class KitTest {
         join();
 
         assertThat(machine.read().connectors()).isEqualTo(Map.of("gear.url", "http://own/"));
+    }
+
+    @Test
+    void aServerOfTheLargestFleetHasAKitThatFitsAToken() throws IOException {
+        ClusterMap fleet = Planner.local(List.of(20_000), Ports.from(7400, 3), Layout.DEFAULT, List.of());
+        Kit kit = Kit.pack(office, new ClusterFile(fleet, FLEETS), List.of("server-0"));
+
+        byte[] bytes = kit.toBytes();
+
+        assertThat(bytes.length).isLessThan(1_000_000);
+        assertThat(Kit.fromBytes(bytes).clusterFile().equals(kit.clusterFile())).isTrue();
+    }
+
+    @Test
+    void aSmallKitIsAsTheReleaseBeforeReadsIt() throws IOException {
+        Kit kit = Kit.pack(office, office.read(), List.of("server-0"));
+
+        assertThat(kit.toBytes()).isEqualTo(Codec.of(Kit.class).encode(kit));
+        assertThat(Kit.fromBytes(kit.toBytes()).clusterFile()).isEqualTo(kit.clusterFile());
     }
 
     @Test
