@@ -3,7 +3,9 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.client.HoldScope;
+import dev.hopmail.sim.world.World;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.hold.HoldAnswer;
@@ -63,6 +65,21 @@ class ManyUnknownOutcomesTest extends HeldGrid {
                 .isNotEmpty()
                 .allMatch(some -> some.size() <= 1_001
                         && some.stream().anyMatch(each -> each.device().equals("meter-999")));
+    }
+
+    @Test
+    void aHostGetsThousandsOfCommandsInWavesAndAnotherConnectorsAtOnce() {
+        grid.answerNanos = 5 * World.SECOND;
+        order(turn -> {
+            IntStream.range(0, 9_000)
+                    .forEach(i -> turn.effect(Effect.at("host-1", Substations.GATEWAY, "meter-" + i, "off").withoutDeadline()));
+            turn.effect(Effect.at("host-1", Substations.UNIT, "tie", "close"));
+        });
+
+        assertThat(grid.attempts.size()).isEqualTo(4_096 + 1);
+        grid.runSeconds(20);
+        assertThat(grid.operated.size()).isEqualTo(9_000 + 1);
+        assertThat(grid.statuses().stream().distinct()).containsExactly(Outcome.Status.CONFIRMED);
     }
 
     @Test

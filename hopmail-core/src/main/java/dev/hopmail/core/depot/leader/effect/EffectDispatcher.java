@@ -73,6 +73,7 @@ public final class EffectDispatcher implements Reviewer {
     private final DeviceLines lines;
     private final ArrivingHosts arriving;
     private final Endings endings;
+    private final AttemptRoom room;
     private final Uplinks uplinks;
     private long ticks;
 
@@ -97,6 +98,7 @@ public final class EffectDispatcher implements Reviewer {
         this.arriving = arriving;
         this.state = state;
         this.endings = new Endings(context);
+        this.room = new AttemptRoom(state);
         this.lines = new DeviceLines(context.env(), state, agent -> wakeIn(agent, Progress.of(agent), 0));
     }
 
@@ -111,6 +113,7 @@ public final class EffectDispatcher implements Reviewer {
         endings.tick(this::judgeAfresh);
         if (++ticks % TIDY_TICKS == 0) {
             lines.tidy();
+            room.tidy();
         }
     }
 
@@ -172,6 +175,7 @@ public final class EffectDispatcher implements Reviewer {
         Map<String, Optional<String>> obstacles = new HashMap<>();
         List<Effects.Pending> heads = agent.effects.heads();
         askHolders(agent, progress, heads);
+        room.review(agent, progress, heads);
         boolean lull = inLull(agent, progress, heads);
         // All that have a deadline then start together, so that they end together and leave a gap.
         boolean lastCall = lull && heads.stream().anyMatch(effect -> cannotWait(agent, progress, effect));
@@ -486,8 +490,8 @@ public final class EffectDispatcher implements Reviewer {
             abandon(agent, effect, false, "its agent's mailbox is full, and is not emptied before its hop ends");
             return false;
         }
-        boolean noRoom = effect.act().read()
-                && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full());
+        boolean noRoom = room.isFull(effect) || (effect.act().read()
+                && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full()));
         long wait = noRoom || pastDeadline(agent, effect) || heldByPause(agent, effect) || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
@@ -505,6 +509,7 @@ public final class EffectDispatcher implements Reviewer {
         Verdict checked = bookCheck.verdict(agent, effect);
         if (obey(checked, agent, effect) && linkAdmits(agent, progress, effect)) {
             lines.occupy(agent, effect);
+            room.take(effect);
             progress.enter(effect.number(), new Phase.Releasing(effect.act().read()));
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
         }
