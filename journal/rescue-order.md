@@ -80,6 +80,19 @@ Below the cliff the old way was quicker. The cause was not traced. A queue that 
 
 So nothing collapses, but **70% is missed** while the handshakes last, which take most of the cores for several seconds. Fewer handshakes for each host would shorten that. The full size has not been run.
 
+### The crowd, traced
+
+On 0.8.0, 1,000 hosts and four servers shared three cores of a busy machine, and were offered 4,000 messages a second. These figures are from one run, in which the five checks held.
+
+| | Messages a second | Of the best five seconds |
+|---|---|---|
+| A quarter of the hosts were killed every 6 s, three times | 5,700 | 81% |
+| All were killed for 2 s, and the backlog grew for 20 s | 2,200 | 31% |
+| That backlog drained | 5,700 | 81% |
+
+For 7 s after all had returned, next to no mail moved. Handshakes were 40 to 55% of the servers' samples then, and the hosts' own side of them ran on the same cores. A kill cut about three links for each host.
+So a crash loop of some hosts keeps its 70%, and a return of all does not. The likely cause is that handshakes are served in order of arrival, so that few hosts have all the links that they need until nearly all do. No fix was tried.
+
 ## The last few failures held the grid's rescue back
 
 In [the grid's blackout](where-time-goes.md), the 4,000 hosts were declared down after 2 s. But for 5 s more, only about 4% of the waiting agents were rescued each second, and then most of the rest within 4 s.

@@ -1,18 +1,16 @@
 package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.runtime.tls.Credentials;
-import dev.hopmail.core.codec.Codec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -24,6 +22,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /**
  * What another machine needs in its own cluster folder: the cluster file and some credentials, but never the authority.

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.HoldScope;
-import dev.hopmail.sim.world.World;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.UnknownOutcome;
+import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,8 @@ class ManyUnknownOutcomesTest extends HeldGrid {
         grid.answerNanos = 5 * World.SECOND;
         order(turn -> {
             IntStream.range(0, 9_000)
-                    .forEach(i -> turn.effect(Effect.at("host-1", Substations.GATEWAY, "meter-" + i, "off").withoutDeadline()));
+                    .forEach(i -> turn.effect(Effect.at("host-1", Substations.GATEWAY, "meter-" + i, "off")
+                            .withoutDeadline()));
             turn.effect(Effect.at("host-1", Substations.UNIT, "tie", "close"));
         });
 

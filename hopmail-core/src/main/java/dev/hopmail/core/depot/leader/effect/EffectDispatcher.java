@@ -490,8 +490,9 @@ public final class EffectDispatcher implements Reviewer {
             abandon(agent, effect, false, "its agent's mailbox is full, and is not emptied before its hop ends");
             return false;
         }
-        boolean noRoom = room.isFull(effect) || (effect.act().read()
-                && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full()));
+        boolean noRoom = room.isFull(effect)
+                || (effect.act().read()
+                        && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full()));
         long wait = noRoom || pastDeadline(agent, effect) || heldByPause(agent, effect) || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
