@@ -42,7 +42,9 @@ final class ModbusLine {
         // Many gateways take only one connection, so all the units behind one address take turns.
         final Semaphore turn = new Semaphore(1, true);
         // Units that did not answer last time wait here first, so that only one of them is ever ahead of the others.
-        final Semaphore silentUnitsTurn = new Semaphore(1, true);
+        // The one that was asked longest ago goes first, so a unit keeps its place if its request has expired meanwhile.
+        final OldestFirst silentUnitsTurn = new OldestFirst();
+        long requests;
         // Some hand a late answer to whichever connection is open, even one of a restarted host.
         short transaction = (short) ThreadLocalRandom.current().nextInt();
         long closedNanos = System.nanoTime() - RELISTEN_NANOS;
@@ -54,6 +56,9 @@ final class ModbusLine {
     private final Duration timeout;
     /** Whether the unit left its last request unanswered. One request at a time uses it. */
     private boolean silent;
+
+    /** How many requests its gateway had been sent by then. */
+    private long lastAsked;
 
     ModbusLine(Endpoint endpoint, int unit, Duration timeout) {
         this.host = endpoint.host();
@@ -78,14 +83,20 @@ final class ModbusLine {
         String failure = "";
         for (InetSocketAddress address : addresses) {
             Gateway gateway = GATEWAYS.computeIfAbsent(address, _ -> new Gateway());
-            List<Semaphore> turns = silent ? List.of(gateway.silentUnitsTurn, gateway.turn) : List.of(gateway.turn);
-            turns.forEach(Semaphore::acquireUninterruptibly);
+            boolean wasSilent = silent;
+            if (wasSilent) {
+                gateway.silentUnitsTurn.acquire(lastAsked);
+            }
+            gateway.turn.acquireUninterruptibly();
             try {
                 return exchange(connect(gateway, address, connectMillis), gateway, request, mayWrite);
             } catch (IOException e) {
                 failure = address.getPort() + ": " + e.getMessage();
             } finally {
-                turns.forEach(Semaphore::release);
+                gateway.turn.release();
+                if (wasSilent) {
+                    gateway.silentUnitsTurn.release();
+                }
             }
         }
         throw AttemptException.notSent("not sent: cannot connect to " + host + ":" + failure);
@@ -98,6 +109,7 @@ final class ModbusLine {
                 throw AttemptException.notSent("not sent: the line to " + host + " was not free in time");
             }
             silent = true;
+ lastAsked = ++gateway.requests;
             byte[] answer = ask(socket, ++gateway.transaction, request);
             silent = answer.length == 2 && answer[1] == NO_RESPONSE;
             return answer;
