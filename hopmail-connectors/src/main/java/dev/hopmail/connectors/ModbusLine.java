@@ -42,7 +42,8 @@ final class ModbusLine {
         // Many gateways take only one connection, so all the units behind one address take turns.
         final Semaphore turn = new Semaphore(1, true);
         // Units that did not answer last time wait here first, so that only one of them is ever ahead of the others.
-        // The one that was asked longest ago goes first, so a unit keeps its place if its request has expired meanwhile.
+        // The one that was asked longest ago goes first, so a unit keeps its place if its request has expired
+        // meanwhile.
         final OldestFirst silentUnitsTurn = new OldestFirst();
         long requests;
         // Some hand a late answer to whichever connection is open, even one of a restarted host.
@@ -109,7 +110,7 @@ final class ModbusLine {
                 throw AttemptException.notSent("not sent: the line to " + host + " was not free in time");
             }
             silent = true;
- lastAsked = ++gateway.requests;
+            lastAsked = ++gateway.requests;
             byte[] answer = ask(socket, ++gateway.transaction, request);
             silent = answer.length == 2 && answer[1] == NO_RESPONSE;
             return answer;

@@ -45,7 +45,7 @@ import java.util.function.LongSupplier;
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
     // A run of new leaders brings a few repeats, and not one each. Not in ticks, of which the repeats leave it few.
-    private static final long ASK_AGAIN_GAP_NANOS = 100_000_000;
+    private static final long ASK_AGAIN_GAP_NANOS = 200_000_000;
 
     private final GroupContext<HomeRecord> context;
     private final Names names;
