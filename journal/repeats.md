@@ -52,9 +52,9 @@ From level 9 the agent keeps the last 512 to 768 digests of each device, with ea
 
 A host can fall behind the tail. Its events are withheld, with a gap, if it took them before the dropped entries were taken, or if their times lie among those entries'. The first test alone failed in the simulator, where a station had kept events for a standby that was down.
 The second would silence a spare for good if its station's clock was set back. So it holds only for a host whose own times go on, within an hour of another host's last call, or at a connection's start for times that another spool has brought.
-A connection's start is its first 10 s. It goes on for up to 5 minutes, until the device is idle or has sent as many events as it can repeat.
+A connection's start is its first 10 s. It goes on for up to 5 minutes, until the device is idle or has sent as many events or frames as it can repeat.
 
-Only one host at a time may bring events without a time. Another's become a gap if it took them within 5 s of the last, or at a connection's start. A host that has lost its spool counts as another.
+Only one host at a time may bring events without a time. Another's become a gap if it took them within 5 s of the last, or at a connection's start. Without a standby, the start costs only those that equal a recent one. A host that has lost its spool counts as another.
 A standby can lag by `t1` and keep its connection. So the span is 5 minutes while it has brought fewer such events than the agent has had. A flat 5 minutes failed the test of a standby that is left alone.
 A backlog or a frozen host can lag by more. So the span has no end until the standby has seen its device idle, and again after 5 minutes with no sign of life. Counting alone would be sound too, but a standby that gets no copies would then turn years of events into gaps.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The agent saw a move only when another host fed it.
 
-**Fix.** A host's events bear the mark that rises when the register takes a device from it. If that has risen, a gap comes first.
+**Fix.** A host's events bear the roster's count of the device's moves. If that has changed, a gap comes first.
 
 **Test.** The script, and `SpoolMovesTest`.
 
-**Cost.** The mark is the host's, so the move of another of its devices can give a needless gap.
+**Cost.** [Rarely](moving-other-devices-gives-gaps.md), another device's move gives a needless gap.

@@ -63,5 +63,8 @@ public interface Spool {
          * are in doubt, and a standby whose device was idle at a call can take them over.
          */
         void stillUp();
+
+        /** Says that the device has sent as much on this connection as it can repeat, though that was under {@code mostRepeats} events. */
+        default void pastRepeats() {}
     }
 }

@@ -22,6 +22,7 @@ final class Echoes {
     private static final int MOST_CHANGES = 16;
     private static final int MOST_LEFT_OUT = 16_384;
     private static final long WITHIN_NANOS = 30_000_000_000L;
+    private static final long OWED_NANOS = 300_000_000_000L;
 
     enum Verdict {
         NEW,
@@ -58,10 +59,19 @@ final class Echoes {
             return mayBeUndone || overdue ? Verdict.DOUBTFUL : Verdict.ECHO;
         }
 
+        boolean awaitsCopy() {
+            return !tagged && !copied && cause == Asdu.SPONTANEOUS;
+        }
+
         boolean says(PointValue report) {
             return Events.sayTheSame(value, report);
         }
     }
+
+    /** How many of a point's changes were dropped before their copies came, and when the last was. */
+    private record Owed(int copies, long nanos) {}
+
+    private final Map<String, Owed> owed = new HashMap<>();
 
     /** By point, oldest first. */
     private final Map<String, Deque<Change>> changes = new HashMap<>();
@@ -78,6 +88,7 @@ final class Echoes {
     /** The time without a connection does not count. */
     void connected(long nanos) {
         changes.values().forEach(ofPoint -> ofPoint.forEach(change -> change.nanos += nanos - heardNanos));
+        owed.replaceAll((_, old) -> new Owed(old.copies, old.nanos + nanos - heardNanos));
         heardNanos = nanos;
         connectedAtBeat = beats;
         leftOut.replaceAll((_, _) -> beats);
@@ -110,12 +121,19 @@ final class Echoes {
         Deque<Change> ofPoint = changes.computeIfAbsent(report.point(), _ -> new ArrayDeque<>(2));
         ofPoint.forEach(change -> change.overdue = nanos - change.nanos > WITHIN_NANOS);
         ofPoint.removeIf(
-                change -> change.overdue && (change.tagged || change.copied || change.cause != Asdu.SPONTANEOUS));
+                change -> change.overdue && !change.awaitsCopy());
         Verdict verdict = tagged ? asTimedCopy(report, cause, ofPoint) : Verdict.NEW;
         if (verdict == Verdict.NEW && !ofPoint.isEmpty() && !ofPoint.getLast().overdue) {
             verdict = asRestatement(report, tagged, cause, ofPoint.getLast());
         }
         if (verdict == Verdict.NEW && repeatable.contains(report)) {
+            verdict = Verdict.DOUBTFUL;
+        }
+        Owed debt = owed.computeIfPresent(report.point(), (_, old) -> nanos - old.nanos > OWED_NANOS ? null : old);
+        int copies = debt == null ? 0 : debt.copies;
+        if (verdict == Verdict.NEW && tagged && cause == Asdu.SPONTANEOUS && copies > 0) {
+            owed.put(report.point(), new Owed(copies - 1, nanos));
+            ofPoint.forEach(change -> change.mayBeUndone = true);
             verdict = Verdict.DOUBTFUL;
         }
         if (verdict != Verdict.NEW) {
@@ -128,8 +146,8 @@ final class Echoes {
         if (tagged) {
             // Copies come in order, so no earlier change will have one.
             ofPoint.clear();
-        } else if (ofPoint.size() == MOST_CHANGES) {
-            ofPoint.removeFirst();
+        } else if (ofPoint.size() == MOST_CHANGES && ofPoint.removeFirst().awaitsCopy()) {
+            owed.put(report.point(), new Owed(Math.min(copies + 1, MOST_LEFT_OUT), nanos));
         }
         ofPoint.add(new Change(report, tagged, cause, nanos));
         return Verdict.NEW;
@@ -138,7 +156,8 @@ final class Echoes {
     /** The standard lets the copy of a spontaneous change wait behind later changes. It may be repeated on a new connection. */
     private static Verdict asTimedCopy(PointValue report, int cause, Deque<Change> ofPoint) {
         Verdict asRepeat = Verdict.NEW;
-        for (Change change : ofPoint) {
+        // The newest first, or one copy that never came would put each later one in doubt.
+        for (Change change : ofPoint.reversed()) {
             if (change.tagged || !change.says(report)) {
                 continue;
             }

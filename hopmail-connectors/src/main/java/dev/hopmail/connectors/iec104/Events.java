@@ -31,6 +31,7 @@ final class Events {
     void connected() {
         connection = nextConnection();
         upNanos = System.nanoTime();
+        window.connected();
         echoes.connected(upNanos);
     }
 
@@ -58,6 +59,9 @@ final class Events {
             return cyclic && same ? Session.KEPT : keptOrTold(spool.append(agent, now.time(), now));
         }
         window.addEvent();
+        if (window.isPastRepeats()) {
+            connection.pastRepeats();
+        }
         return switch (echoes.judge(now, tagged, cause, System.nanoTime())) {
             case NEW ->
                 keptOrTold(connection.appendChange(

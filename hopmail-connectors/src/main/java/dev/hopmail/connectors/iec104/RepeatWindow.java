@@ -13,6 +13,7 @@ final class RepeatWindow {
     private final int[] counts = new int[FRAMES];
     private int last;
     private boolean begun;
+    private long framesOfConnection;
 
     RepeatWindow(int k) {
         this.k = k;
@@ -25,9 +26,19 @@ final class RepeatWindow {
         begun = false;
     }
 
+    void connected() {
+        framesOfConnection = 0;
+    }
+
+    /** Whether this connection has brought more frames than the station can have repeated. */
+    boolean isPastRepeats() {
+        return framesOfConnection > Math.max(k, FRAMES);
+    }
+
     void addEvent() {
         if (!begun) {
             begun = true;
+            framesOfConnection++;
             last = (last + 1) % FRAMES;
             counts[last] = 0;
         }

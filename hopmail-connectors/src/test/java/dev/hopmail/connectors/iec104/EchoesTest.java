@@ -47,6 +47,23 @@ final class EchoesTest {
         assertThat(report(1, false, Asdu.SPONTANEOUS, 2)).isEqualTo(due);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 100})
+    void noCopyOfALongBacklogIsNew(int values) {
+        IntStream.range(0, 100).forEach(step -> report(step % values, false, Asdu.SPONTANEOUS, 0));
+
+        assertThat(IntStream.range(0, 100).mapToObj(step -> report(step % values, true, Asdu.SPONTANEOUS, 1 + step)))
+                .doesNotContain(Echoes.Verdict.NEW);
+        assertThat(report(0, true, Asdu.SPONTANEOUS, 102)).isEqualTo(Echoes.Verdict.NEW);
+    }
+
+    @Test
+    void aCopyThatNeverCamePutsNoLaterOneInDoubt() {
+        report(1, false, Asdu.SPONTANEOUS, 0);
+        assertThat(report(1, false, Asdu.SPONTANEOUS, 100)).isEqualTo(Echoes.Verdict.NEW);
+        assertThat(report(1, true, Asdu.SPONTANEOUS, 100)).isEqualTo(Echoes.Verdict.ECHO);
+    }
+
     @Test
     void anOldChangeThatHadNoCopyPutsNoCommandsResultInDoubt() {
         assertThat(report(1, false, Asdu.SPONTANEOUS, 0)).isEqualTo(Echoes.Verdict.NEW);

@@ -11,7 +11,7 @@ import dev.hopmail.core.codec.Since;
  * @param standby a host reports a device by a grant, and not as the register's. The leader that takes the call sets it
  * @param life the {@link SpoolLife} of a spool that sends a queue's first notice. That leader may make it {@link SpoolLife#DOUBTED},
  *     and the notice is then delivered without a jump too
- * @param rewired the host's mark in the map, if the device may ever have left that host. That leader sets it too
+ * @param moves a count that changes whenever the device leaves a host. That leader sets it too
  * @param shared whether the device has a standby, as that leader knows
  */
 @Since(8)
@@ -22,41 +22,45 @@ public record Declaration(
         boolean onlyAfterJump,
         @Since(9) boolean standby,
         @Since(9) long life,
-        @Since(9) long rewired,
+        @Since(9) long moves,
         @Since(9) boolean shared) {
     public static final long NO_COUNTER = -1;
     public static final Declaration NEVER_RESTARTS =
             new Declaration(Epoch.ONLY, NO_COUNTER, "", false, false, SpoolLife.NONE, 0, false);
 
     public Declaration in(Epoch other) {
-        return new Declaration(other, countsFrom, formerName, onlyAfterJump, standby, life, rewired, shared);
+        return new Declaration(other, countsFrom, formerName, onlyAfterJump, standby, life, moves, shared);
     }
 
     public Declaration counting(long first) {
         if (first < 0) {
             throw new IllegalArgumentException("a counter begins at 0 or above, not at " + first);
         }
-        return new Declaration(epoch, first, formerName, onlyAfterJump, standby, life, rewired, shared);
+        return new Declaration(epoch, first, formerName, onlyAfterJump, standby, life, moves, shared);
     }
 
     public Declaration formerly(String name) {
-        return new Declaration(epoch, countsFrom, name, onlyAfterJump, standby, life, rewired, shared);
+        return new Declaration(epoch, countsFrom, name, onlyAfterJump, standby, life, moves, shared);
     }
 
     public Declaration deliveredOnlyAfterJump() {
-        return new Declaration(epoch, countsFrom, formerName, true, standby, life, rewired, shared);
+        return new Declaration(epoch, countsFrom, formerName, true, standby, life, moves, shared);
     }
 
     public Declaration byStandby(boolean granted) {
-        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, granted, life, rewired, shared);
+        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, granted, life, moves, shared);
     }
 
     public Declaration inLife(long given) {
-        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, standby, given, rewired, shared);
+        return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, standby, given, moves, shared);
     }
 
     public Declaration wired(long mark, boolean hasStandby) {
         return new Declaration(epoch, countsFrom, formerName, onlyAfterJump, standby, life, mark, hasStandby);
+    }
+
+    public boolean hasStandby() {
+        return standby || shared;
     }
 
     /** At least its encoded size. */

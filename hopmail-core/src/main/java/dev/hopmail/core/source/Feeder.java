@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param takenMicros when a spool took the last event that the agent got
  * @param aheadMicros {@link Sighting#aheadMicros} of the last that had a time
  * @param inherited that event came from an earlier host
- * @param rewired the highest of that host's {@link Declaration#rewired}
+ * @param moves that host's last {@link Declaration#moves}
+ * @param shared whether the device had a standby then
  */
 @Since(9)
 public record Feeder(
@@ -25,8 +26,9 @@ public record Feeder(
         long takenMicros,
         long aheadMicros,
         boolean inherited,
-        long rewired) {
-    public static final Feeder NONE = new Feeder("", false, List.of(), 0, 0, false, 0);
+        long moves,
+        boolean shared) {
+    public static final Feeder NONE = new Feeder("", false, List.of(), 0, 0, false, 0, false);
 
     /** Hosts keep their time close to the servers'. */
     private static final long SKEW_MICROS = 1_000_000;
@@ -36,21 +38,21 @@ public record Feeder(
         return !host.isEmpty() && !host.equals(next) && !standby && !itsStandby;
     }
 
-    /** Whether the device has been away from its host, with another that may have brought nothing of what it took. */
-    public boolean returnsTo(String next, long itsRewired) {
-        return host.equals(next) && itsRewired > rewired;
+    /** Whether the device has been away from its host, or has lost its standby. That other host may have kept what it took. */
+    public boolean mayHaveBeenAway(String next, Declaration now) {
+        return (shared && !now.hasStandby()) || (host.equals(next) && !standby && !now.standby() && now.moves() != moves);
     }
 
     /** From the first record that the host brings. */
-    public Feeder fedBy(String next, boolean itsStandby, long itsRewired) {
+    public Feeder fedBy(String next, Declaration now) {
+        boolean itsStandby = now.standby();
         if (host.equals(next) && standby == itsStandby) {
-            return new Feeder(
-                    host, standby, beside, takenMicros, aheadMicros, inherited, Math.max(rewired, itsRewired));
+            return new Feeder(host, standby, beside, takenMicros, aheadMicros, inherited, now.moves(), now.hasStandby());
         }
         List<String> rest = new ArrayList<>(handsOverTo(next, itsStandby) ? beside : hosts());
         rest.remove(next);
         return new Feeder(
-                next, itsStandby, List.copyOf(rest), takenMicros, aheadMicros, !standby && !itsStandby, itsRewired);
+                next, itsStandby, List.copyOf(rest), takenMicros, aheadMicros, !standby && !itsStandby, now.moves(), now.hasStandby());
     }
 
     /** Those of whose removal the agent must hear. */
@@ -68,12 +70,12 @@ public record Feeder(
     /** A spool keeps its order, so none of its later events can have been overtaken. */
     public Feeder delivered(Sighting event, long nowMicros) {
         long ahead = event.timed() ? event.aheadMicros() : aheadMicros;
-        return new Feeder(host, standby, beside, Math.min(event.takenMicros(), nowMicros), ahead, false, rewired);
+        return new Feeder(host, standby, beside, Math.min(event.takenMicros(), nowMicros), ahead, false, moves, shared);
     }
 
     public Feeder removed(String gone) {
         List<String> rest = beside.stream().filter(each -> !each.equals(gone)).toList();
-        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, aheadMicros, inherited, rewired);
+        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, aheadMicros, inherited, moves, shared);
     }
 
     long bytes() {

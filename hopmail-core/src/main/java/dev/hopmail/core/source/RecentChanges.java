@@ -29,6 +29,10 @@ public record RecentChanges(long[] pairs) {
         return false;
     }
 
+    boolean isFull() {
+        return pairs.length == 2 * MOST;
+    }
+
     RecentChanges with(Sighting event, long takenMicros, int tag) {
         if (event.change() == Change.NONE) {
             return this;

@@ -155,13 +155,10 @@ public final class TailMatcher {
         }
         // Unless it has just repeated the others' last event, nothing shows that none came between.
         boolean takesOver = shared && !told && (event.opens() || (event.untimed() ? untimedByAnother() : isBehind()));
-        boolean refused = mayBeKnownElsewhere(event);
         Verdict verdict = event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
         // Even if a gap stands for it, or its copy could come after later events.
         changes = changes.with(event, takenMicros, tag);
         if (verdict == Verdict.LEFT_OUT || verdict == Verdict.DOUBTFUL) {
-            // The tail lacks it, so its repeat would pass for new.
-            refusals = refused ? refusals.by(tag) : refusals;
             return verdict;
         }
         refusals = refusals.after(event, tag);
@@ -188,8 +185,7 @@ public final class TailMatcher {
         } else if ((!event.unique() && hasLostItsPlace())
                 || find(event.digest(), micros < newestMicros ? 0 : skipped) != NOWHERE
                 || isLate(last != NOWHERE && micros >= earlierMicros)
-                || (event.atStart() && mayRepeatUnseen(event))
-                || mayBeKnownElsewhere(event)) {
+                || (event.atStart() && mayRepeatUnseen(event))) {
             holeAt = start + size;
             holeMicros = micros;
             return withhold();
@@ -203,6 +199,10 @@ public final class TailMatcher {
             skipped = next;
             newestMicros = micros;
         }
+        if (mayBeKnownElsewhere(event)) {
+            // It has its place in the tail all the same, so that its repeat is known.
+            return withhold();
+        }
         told = false;
         return gapWasEarly ? Verdict.NEW_AFTER_GAP : Verdict.NEW;
     }
@@ -214,8 +214,8 @@ public final class TailMatcher {
     }
 
     /** That gap stands for events that the spool could not keep. */
-    public void spoolHasRefused() {
-        refusals = refusals.by(tag);
+    public void spoolHasRefused(long nowMicros) {
+        refusals = refusals.by(tag, nowMicros);
     }
 
     /** The host has lost its spool, so what that brought counts as another host's. */
@@ -236,7 +236,8 @@ public final class TailMatcher {
     /** Nothing tells its repeat from a new event, so only one host at a time may bring such events. */
     private Verdict judgeUntimed(Sighting event) {
         boolean owesCopies = (standby || untimedByStandby) && untimedMet < untimedCount;
-        boolean mayBeCopy = event.atStart()
+        // A standby may bring any old event. A spare's repeats are among the recent changes, unless those have overflowed.
+        boolean mayBeCopy = (event.atStart() && (owesCopies || changes.isFull()))
                 || (owesCopies && event.sort() == Sighting.Sort.UNTIMED_LAGGING)
                 || earliestMicros <= untimedMicros + (owesCopies ? LAG_MICROS : SKEW_MICROS);
         if (wasPassed() || (untimedByAnother() && mayBeCopy) || mayBeKnownElsewhere(event)) {

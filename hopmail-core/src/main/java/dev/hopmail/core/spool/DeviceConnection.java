@@ -22,6 +22,7 @@ final class DeviceConnection {
     private long settledNanos;
     private long heardNanos;
     private boolean wasIdle;
+    private boolean pastRepeats;
     /** Whether the device has been idle since it last may have had a backlog. */
     private boolean caughtUp;
 
@@ -37,7 +38,7 @@ final class DeviceConnection {
         hear(nanos);
         unsettled++;
         long age = nanos - beganNanos;
-        boolean amongRepeats = ++events <= mostRepeats && !wasIdle && age < LAG_NANOS;
+        boolean amongRepeats = ++events <= mostRepeats && !pastRepeats && !wasIdle && age < LAG_NANOS;
         if (age < START_NANOS || amongRepeats) {
             return timed ? Kind.EARLY_TIMED_EVENT : Kind.EARLY_UNTIMED_EVENT;
         }
@@ -45,8 +46,12 @@ final class DeviceConnection {
     }
 
     /** Whether a change's first report may have come before this connection began. */
-    boolean isYoung(long nanos) {
-        return nanos - beganNanos < YOUTH_NANOS;
+    synchronized boolean isYoung(long nanos) {
+        return nanos - beganNanos < (wasIdle ? YOUTH_NANOS : LAG_NANOS);
+    }
+
+    synchronized void pastRepeats() {
+        pastRepeats = true;
     }
 
     synchronized void settled(long nanos) {

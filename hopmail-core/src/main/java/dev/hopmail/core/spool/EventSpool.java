@@ -303,6 +303,11 @@ public final class EventSpool {
                 }
 
                 @Override
+                public void pastRepeats() {
+                    line.pastRepeats();
+                }
+
+                @Override
                 public void stillUp() {
                     line.stillUp(context.env().nanos());
                     context.thread()

@@ -74,6 +74,20 @@ final class SpoolMovesTest {
     }
 
     @Test
+    void anotherDevicesMoveIsNoGap() {
+        assign("host-3");
+        assign("host-1");
+        report("host-1", "a", "e2");
+        for (String host : List.of("host-1", "host-3")) {
+            roster.ask(new RosterRequest.AssignDevices(host, List.of("tie"), true));
+        }
+        rig.runSeconds(2);
+        report("host-1", "a", "e3");
+
+        assertThat(heard()).isEqualTo("e1 gap e2 e3");
+    }
+
+    @Test
     void aSpareKeepsWhatItTookBeforeItWasAssignedTheDevice() {
         report("host-3", "a", "e2");
         assign("host-3");

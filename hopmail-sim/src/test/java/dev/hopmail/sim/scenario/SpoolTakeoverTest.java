@@ -159,6 +159,67 @@ final class SpoolTakeoverTest {
     }
 
     @Test
+    void aDoubtCostsNoOtherEventAtLaterReboots() {
+        send(connect(FIRST), "trip", null);
+        for (String event : List.of("trip", "door", "fire")) {
+            idle(connect(FIRST), 60);
+            restart(FIRST, rig.machine(FIRST)::cutPower);
+            Spool.Connection next = connect(FIRST);
+            send(next, event, null);
+            idle(next, 20);
+            send(next, "later-" + event, null);
+        }
+
+        assertThat(heard()).isEqualTo("trip gap later-trip gap door later-door gap fire later-fire");
+    }
+
+    @Test
+    void aRefusalIsForgottenOnceItsDeviceHasHeardOfIt() {
+        Spool.Connection first = connect(FIRST);
+        send(first, "x", null);
+        rig.cluster.host(FIRST).spool().full(true);
+        assertThatThrownBy(() -> send(first, "refused", null)).hasMessageContaining("the event is lost");
+        rig.cluster.host(FIRST).spool().full(false);
+        send(first, "y", null);
+        idle(first, 320);
+        send(first, "z", null);
+        restart(FIRST, rig.machine(FIRST)::cutPower);
+        send(connect(FIRST), "door", null);
+
+        assertThat(heard()).isEqualTo("x gap y z gap door");
+    }
+
+    @Test
+    void aSpareWithholdsOnlyWhatMayBeARepeat() {
+        send(connect(FIRST), "on", null);
+        Spool.Connection spare = connect(takeOver("spare"));
+        send(spare, "on", null);
+        send(spare, "door", null);
+        rig.runSeconds(10);
+        spare.pastRepeats();
+        send(spare, "on", null);
+
+        assertThat(heard()).isEqualTo("on gap door on");
+    }
+
+    @Test
+    void aGrantThatIsTakenBackHidesNothing() {
+        CreationGrant grant = CreationGrant.ofSource(SECOND, "device:rtu");
+        order(new RosterRequest.Allow(grant, true));
+        Spool.Connection standby = connect(SECOND);
+        send(standby, "x", stationTime(0));
+        var _ = rig.isolate(rig.machine(SECOND));
+        send(standby, "held", stationTime(0));
+        order(new RosterRequest.Allow(grant, false));
+        Spool.Connection usual = connect(FIRST);
+        send(usual, "y", stationTime(0));
+        send(usual, "z", stationTime(0));
+        send(connect(FIRST), "end", stationTime(0));
+
+        assertThat(heard()).endsWith("z@ end@").contains("x@ gap y@");
+    }
+
+    @Test
     void anOlderEventThatNoDiskRefusedStillComesAfterAReboot() {
         Spool.Connection first = connect(FIRST);
         send(first, "x", stationTime(0));

@@ -42,10 +42,7 @@ final class SpooledLetters {
 
     private Feeder fedFromHere() {
         return Objects.requireNonNullElse(feeder, Feeder.NONE)
-                .fedBy(
-                        host(),
-                        ingest.declaration().standby(),
-                        ingest.declaration().rewired());
+                .fedBy(host(), ingest.declaration());
     }
 
     /** Null for a spool's notice. */
@@ -68,7 +65,7 @@ final class SpooledLetters {
         }
         boolean moved = feeder != null
                 && (feeder.handsOverTo(host(), ingest.declaration().standby())
-                        || feeder.returnsTo(host(), ingest.declaration().rewired()));
+                        || feeder.mayHaveBeenAway(host(), ingest.declaration()));
         feeder = sighting == null ? fedFromHere() : fedFromHere().delivered(sighting, nowMicros);
         if (!moved && !gapDue) {
             return null;
@@ -121,7 +118,7 @@ final class SpooledLetters {
         Sighting sighting = eventOf(letter);
         if (sighting == null) {
             if (letter.sighting() != null) {
-                matcher().spoolHasRefused();
+                matcher().spoolHasRefused(nowMicros);
             }
             if (before != null || matcher != null) {
                 matcher().spoolHasGap();
@@ -129,7 +126,7 @@ final class SpooledLetters {
             return letter.payload();
         }
         boolean shared = feeder != null
-                && (ingest.declaration().shared() || ingest.declaration().standby());
+                && ingest.declaration().hasStandby();
         TailMatcher.Verdict verdict = matcher().judge(sighting, letter.micros(), nowMicros, shared);
         gapDue = verdict == TailMatcher.Verdict.NEW_AFTER_GAP;
         return switch (verdict) {

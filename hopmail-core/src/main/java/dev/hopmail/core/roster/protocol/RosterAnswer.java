@@ -132,16 +132,16 @@ public sealed interface RosterAnswer extends Answer {
     /**
      * The hosts that match a filter by their own word, and the one that its device is assigned to, or empty.
      *
-     * @param handedOn whether that device may ever have left a host
+     * @param moves 0 if that device has never left a host. It changes whenever it does
      */
     record Found(
-            List<String> hosts, String assigned, @Since(9) boolean handedOn) {
+            List<String> hosts, String assigned, @Since(9) long moves) {
         public Found {
             hosts = List.copyOf(hosts);
         }
 
         public Found(List<String> hosts, String assigned) {
-            this(hosts, assigned, false);
+            this(hosts, assigned, 0);
         }
     }
 

@@ -9,17 +9,21 @@ import java.util.stream.Stream;
  */
 final class Handovers {
     private static final int WORDS = 4_096;
+    private static final int COUNTS = 1_024;
 
-    /** {@link DeviceMask}s, of which a name's hash picks one. It is empty until the first device. */
+    /** {@link DeviceMask}s, of which a name's hash picks one, and then counts of moves, which four masks share. It is empty until the first device. */
     private long[] masks = new long[0];
 
-    boolean mayHave(String device) {
-        return masks.length > 0 && DeviceMask.mayHave(masks[wordOf(device)], device);
+    /** It is 0 if the device has never left a host. Once it has, one in 1,024 of the others' moves counts too. */
+    long movesOf(String device) {
+        int word = wordOf(device);
+        return masks.length > 0 && DeviceMask.mayHave(masks[word], device) ? masks[WORDS + word % COUNTS] : 0;
     }
 
     void add(String device) {
-        masks = masks.length == 0 ? new long[WORDS] : masks;
+        masks = masks.length == 0 ? new long[WORDS + COUNTS] : masks;
         masks[wordOf(device)] |= DeviceMask.of(device);
+        masks[WORDS + wordOf(device) % COUNTS]++;
     }
 
     private static int wordOf(String device) {

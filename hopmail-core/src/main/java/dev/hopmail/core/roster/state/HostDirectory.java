@@ -122,7 +122,7 @@ public final class HostDirectory {
                 names += lists.getLast().hosts().size()) {
             HostFilter filter = filters.get(lists.size());
             lists.add(new RosterAnswer.Found(
-                    find(filter), hostOf(filter.device()), register.handovers.mayHave(filter.device())));
+                    find(filter), hostOf(filter.device()), register.handovers.movesOf(filter.device())));
         }
         return lists;
     }

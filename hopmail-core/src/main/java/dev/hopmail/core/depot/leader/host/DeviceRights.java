@@ -6,7 +6,6 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.DeviceMask;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
@@ -45,10 +44,10 @@ public final class DeviceRights {
     private record Claim(String host, String device) {}
 
     /** {@code rewired} is the host's mark in the map from before the roster was asked. */
-    private record Finding(String assigned, boolean handedOn, long firstLife, long rewired, long nanos) {
+    private record Finding(String assigned, long moves, long firstLife, long rewired, long nanos) {
         /** Whether no spool but one of that life can have had events of the device. */
         boolean vouchesFor(long life) {
-            return !handedOn && (firstLife == SpoolLife.NONE || firstLife == life);
+            return moves == 0 && (firstLife == SpoolLife.NONE || firstLife == life);
         }
     }
 
@@ -106,7 +105,7 @@ public final class DeviceRights {
                 context.env().nanos(),
                 finding -> {
                     Declaration marked = DeviceNames.isOfSpool(ingest.source())
-                            ? declared.wired(leftAt(claim), hasStandby(claim.device()))
+                            ? declared.wired(finding.moves(), hasStandby(claim.device()))
                             : declared;
                     pass.accept(
                             !opens || finding.vouchesFor(declared.life()) ? marked : marked.inLife(SpoolLife.DOUBTED));
@@ -156,12 +155,6 @@ public final class DeviceRights {
     private boolean hasStandby(String device) {
         String source = DeviceNames.sourceOf(device);
         return context.topology().isGranted(source) || context.topology().isGranted(source + DeviceNames.SPOOL);
-    }
-
-    /** A mark that has risen if the device has been away from that host. */
-    private long leftAt(Claim claim) {
-        ClusterMap.Host host = context.topology().host(claim.host());
-        return host != null && DeviceMask.mayHave(host.lostDevices(), claim.device()) ? host.rewired() : 0;
     }
 
     private long rewiredOf(String name) {
@@ -220,7 +213,7 @@ public final class DeviceRights {
                                     claim,
                                     new Finding(
                                             found.assigned(),
-                                            found.handedOn(),
+                                            found.moves(),
                                             life,
                                             marks.getOrDefault(claim.host(), -1L),
                                             now));

@@ -97,7 +97,7 @@ public final class RemovedSpools {
             underWay--;
             List<RosterAnswer.Found> lists = answer instanceof RosterAnswer.Hosts hosts ? hosts.lists() : List.of();
             for (int i = 0; i < lists.size(); i++) {
-                if (lists.get(i).handedOn() || lists.get(i).assigned().isEmpty()) {
+                if (lists.get(i).moves() > 0 || lists.get(i).assigned().isEmpty()) {
                     orphans.add(asked.get(i));
                 } else {
                     withTheirHosts.add(filters.get(i).device());
