@@ -120,8 +120,7 @@ final class Echoes {
     Verdict judge(PointValue report, boolean tagged, int cause, long nanos) {
         Deque<Change> ofPoint = changes.computeIfAbsent(report.point(), _ -> new ArrayDeque<>(2));
         ofPoint.forEach(change -> change.overdue = nanos - change.nanos > WITHIN_NANOS);
-        ofPoint.removeIf(
-                change -> change.overdue && !change.awaitsCopy());
+        ofPoint.removeIf(change -> change.overdue && !change.awaitsCopy());
         Verdict verdict = tagged ? asTimedCopy(report, cause, ofPoint) : Verdict.NEW;
         if (verdict == Verdict.NEW && !ofPoint.isEmpty() && !ofPoint.getLast().overdue) {
             verdict = asRestatement(report, tagged, cause, ofPoint.getLast());

@@ -40,19 +40,28 @@ public record Feeder(
 
     /** Whether the device has been away from its host, or has lost its standby. That other host may have kept what it took. */
     public boolean mayHaveBeenAway(String next, Declaration now) {
-        return (shared && !now.hasStandby()) || (host.equals(next) && !standby && !now.standby() && now.moves() != moves);
+        return (shared && !now.hasStandby())
+                || (host.equals(next) && !standby && !now.standby() && now.moves() != moves);
     }
 
     /** From the first record that the host brings. */
     public Feeder fedBy(String next, Declaration now) {
         boolean itsStandby = now.standby();
         if (host.equals(next) && standby == itsStandby) {
-            return new Feeder(host, standby, beside, takenMicros, aheadMicros, inherited, now.moves(), now.hasStandby());
+            return new Feeder(
+                    host, standby, beside, takenMicros, aheadMicros, inherited, now.moves(), now.hasStandby());
         }
         List<String> rest = new ArrayList<>(handsOverTo(next, itsStandby) ? beside : hosts());
         rest.remove(next);
         return new Feeder(
-                next, itsStandby, List.copyOf(rest), takenMicros, aheadMicros, !standby && !itsStandby, now.moves(), now.hasStandby());
+                next,
+                itsStandby,
+                List.copyOf(rest),
+                takenMicros,
+                aheadMicros,
+                !standby && !itsStandby,
+                now.moves(),
+                now.hasStandby());
     }
 
     /** Those of whose removal the agent must hear. */
@@ -75,7 +84,8 @@ public record Feeder(
 
     public Feeder removed(String gone) {
         List<String> rest = beside.stream().filter(each -> !each.equals(gone)).toList();
-        return new Feeder(host.equals(gone) ? "" : host, standby, rest, takenMicros, aheadMicros, inherited, moves, shared);
+        return new Feeder(
+                host.equals(gone) ? "" : host, standby, rest, takenMicros, aheadMicros, inherited, moves, shared);
     }
 
     long bytes() {

@@ -236,7 +236,8 @@ public final class TailMatcher {
     /** Nothing tells its repeat from a new event, so only one host at a time may bring such events. */
     private Verdict judgeUntimed(Sighting event) {
         boolean owesCopies = (standby || untimedByStandby) && untimedMet < untimedCount;
-        // A standby may bring any old event. A spare's repeats are among the recent changes, unless those have overflowed.
+        // A standby may bring any old event. A spare's repeats are among the recent changes, unless those have
+        // overflowed.
         boolean mayBeCopy = (event.atStart() && (owesCopies || changes.isFull()))
                 || (owesCopies && event.sort() == Sighting.Sort.UNTIMED_LAGGING)
                 || earliestMicros <= untimedMicros + (owesCopies ? LAG_MICROS : SKEW_MICROS);

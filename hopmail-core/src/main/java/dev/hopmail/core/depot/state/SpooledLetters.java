@@ -41,8 +41,7 @@ final class SpooledLetters {
     }
 
     private Feeder fedFromHere() {
-        return Objects.requireNonNullElse(feeder, Feeder.NONE)
-                .fedBy(host(), ingest.declaration());
+        return Objects.requireNonNullElse(feeder, Feeder.NONE).fedBy(host(), ingest.declaration());
     }
 
     /** Null for a spool's notice. */
@@ -125,8 +124,7 @@ final class SpooledLetters {
             }
             return letter.payload();
         }
-        boolean shared = feeder != null
-                && ingest.declaration().hasStandby();
+        boolean shared = feeder != null && ingest.declaration().hasStandby();
         TailMatcher.Verdict verdict = matcher().judge(sighting, letter.micros(), nowMicros, shared);
         gapDue = verdict == TailMatcher.Verdict.NEW_AFTER_GAP;
         return switch (verdict) {
