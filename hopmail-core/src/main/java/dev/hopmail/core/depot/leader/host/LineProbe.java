@@ -47,11 +47,11 @@ final class LineProbe {
 
     /** Whether a small copy may go whole, though that gets no answer. If so, it is counted. */
     boolean spares(int copyBytes, long nanos) {
-        long owedNanos = Math.max(0, clearNanos - nanos);
+        long owedNanos = Math.max(0, clearNanos - nanos) + copyBytes * UNMEASURED_NANOS_PER_BYTE;
         if (owedNanos > FIRST_WINDOW_BYTES * UNMEASURED_NANOS_PER_BYTE) {
             return false;
         }
-        clearNanos = nanos + owedNanos + copyBytes * UNMEASURED_NANOS_PER_BYTE;
+        clearNanos = nanos + owedNanos;
         return true;
     }
 
