@@ -6,7 +6,7 @@
 
 **Cause.** Agents of up to 16 KiB were sent unpaced, however many there were.
 
-**Fix.** Until a line has proved wide, only 8 KiB of them, and then 2 kB a second, go unmeasured. The rest go one after another, within the window of `host/LineProbe`.
+**Fix.** Until a line has proved wide, only copies that fit 8 KiB, and then 2 kB a second, go unmeasured. A first version let one more pass, and the host still failed in one run of three. The rest go one after another, within the window of `host/LineProbe`.
 
 **Test.** The script, which now takes 80 s to run all forty.
 
