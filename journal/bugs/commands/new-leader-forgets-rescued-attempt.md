@@ -16,6 +16,9 @@ The depot asks the agent five times a second whether that attempt is over. An un
 | Note it as an unknown outcome | Others would be refused for an outcome that may never be unknown |
 | A longer wait in memory | An election still loses it |
 
+**A bug of the first fix.** A dead host was moved with its parked agent. Nobody waited for the attempt in the new district, so it was never given up, and the old district's commands at a shared device expired for good.
+The old depot's question now counts as someone waiting (`moved-dead-host-blocks-shared-device`, and `OneVerdictTest.soItDoesAfterItsDeadHostHasChangedDistrict`, which failed before).
+
 **Test.** `DepartedAttemptsTest`, whose cases all failed before. The scripts are `new-leader-forgets-rescued-attempt` and `moved-device-passes-travelling-attempt`.
 
 **Cost.** It needs level 9. While the agent's new depot is out of reach, commands at that device wait, and may expire.

@@ -6,7 +6,8 @@
 
 **Cause.** The host judged the deadline by its corrected clock, which may be a second behind the earliest time that its servers' answers allow.
 
-**Fix.** A host whose clock is behind those answers judges by the latest time that they allow.
+**Fix.** A host whose clock is behind those answers judges by the latest time that they allow, but by no more beyond the earliest than its clock is behind.
+The first fix lacked that bound. After a stall of 7 s, a host that was a second slow then expired commands with 3.8 s left (`stalled-line-expires-later-commands`).
 
 **Test.** `DeclaredCommandsTest.anInstantPassesOnTheLineToAHostWhoseClockIsBehind`, of which two cases failed before, and the script of this name.
 

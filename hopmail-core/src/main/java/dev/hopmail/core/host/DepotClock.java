@@ -86,14 +86,17 @@ final class DepotClock {
 
     /**
      * The time for deadlines. If even one member on another machine is as far ahead as the host's own clock, that may be
-     * the right one. If the host's is behind most members', it is the latest that their answers allow. From any thread.
+     * the right one. If the host's is behind most members', it is theirs, with a margin. From any thread.
      */
     long latestMicros() {
         long own = env.micros();
         long base = env.nanos() / 1_000;
         Lead lead = agreed;
-        return own < base + lead.leastMicros
-                ? base + lead.mostMicros
+        long behind = base + lead.leastMicros - own;
+        // A question that waited in a stall allows a time that is seconds too late, so a small error gets a small
+        // margin.
+        return behind > 0
+                ? base + Math.min(lead.mostMicros, lead.leastMicros + behind)
                 : Math.max(within(lead, own), Math.min(own, base + furthestMicros + TOLERANCE_MICROS));
     }
 

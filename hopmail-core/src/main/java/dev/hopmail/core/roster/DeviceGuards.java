@@ -52,7 +52,7 @@ final class DeviceGuards {
         if (DeviceMask.mayHave(poll.spoolOf(assigned), device)) {
             throw conflict("events of " + device + " still wait in the spool of " + assigned + waitOrStop(assigned));
         }
-        requireNoAttempt(device, assigned);
+        requireNoAttempt(device, assigned, to);
         if (isHeldByName(device)) {
             return;
         }
@@ -84,17 +84,19 @@ final class DeviceGuards {
     }
 
     /** A hold is no excuse, since it may be released before the attempt has an outcome. */
-    private void requireNoAttempt(String device, String assigned) {
+    private void requireNoAttempt(String device, String assigned, String to) {
         String folded = HoldScope.fold(device);
         poll.attempts()
                 .filter(attempt ->
-                        attempt.host().equals(assigned) && attempt.device().equals(folded))
+                        attempt.device().equals(folded) && !attempt.host().equals(to))
+                .filter(attempt -> assigned.isEmpty() || attempt.host().equals(assigned))
                 .findFirst()
                 .ifPresent(attempt -> {
-                    throw conflict("a command of " + attempt.agent() + " for " + device + " is under way at " + assigned
-                            + ", and may act. Wait for its outcome. If that host is down, move the agent, which makes the"
-                            + " outcome unknown. If the device is never idle, hold it first: hopmail hold add --device "
-                            + device);
+                    throw conflict(
+                            "a command of " + attempt.agent() + " for " + device + " is under way at " + attempt.host()
+                                    + ", and may act. Wait for its outcome. If that host is down, move the agent, which makes the"
+                                    + " outcome unknown. If the device is never idle, hold it first: hopmail hold add --device "
+                                    + device);
                 });
     }
 

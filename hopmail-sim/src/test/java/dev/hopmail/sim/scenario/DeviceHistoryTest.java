@@ -84,6 +84,15 @@ class DeviceHistoryTest extends HeldGrid {
     }
 
     @Test
+    void soItDoesAtAFirstAssignmentUnlessThatIsToItsOwnHost() {
+        grid.nextAttempt = _ -> new CompletableFuture<>();
+        order(turn -> turn.effect(Effect.at("host-1", UNIT, "tie", "open")));
+
+        assertThatThrownBy(() -> assign(farHost(), "tie")).hasMessageContaining("is under way at host-1");
+        assign("host-1", "tie");
+    }
+
+    @Test
     void aSecondSpellingGoesToNoOtherHost() {
         assign("host-1", "tie");
 

@@ -225,6 +225,17 @@ class OneVerdictTest extends HeldGrid {
     }
 
     @Test
+    void soItDoesAfterItsDeadHostHasChangedDistrict() {
+        var _ = loseHostDuring(Effect.of(GATEWAY, "tie", "open").within(Duration.ofSeconds(20)));
+        closeSharedTieFromNeighbour();
+
+        moveHostTo(depotOf(farHost()));
+        grid.runSeconds(40);
+
+        assertRefusedForAnUnknownOutcome();
+    }
+
+    @Test
     void oneWithoutADeadlineHasAMinute() {
         var _ = loseHostDuring(Effect.of(GATEWAY, "tie", "open").withoutDeadline());
         closeSharedTieFromNeighbour();

@@ -486,7 +486,12 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Accept(envelope));
                 }
             }
-            case Body.AskResolved question -> unknownOutcomes.asked(agent, question);
+            case Body.AskResolved question -> {
+                unknownOutcomes.asked(agent, question);
+                if (question.attempt() != 0) {
+                    effects.awaitedElsewhere(agent, question.number());
+                }
+            }
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> takeQuery(agent, envelope, query);
         }

@@ -518,12 +518,17 @@ public final class EffectDispatcher implements Reviewer {
         return !(checked instanceof Verdict.Wait && effect.uncertain());
     }
 
+    /** A depot that the agent has left keeps a device for that effect's attempt. */
+    public void awaitedElsewhere(Resident agent, long number) {
+        giveUpIfLost(new DeviceLines.Command(agent.name, number));
+    }
+
     private void giveUpIfLost(DeviceLines.Command inTheWay) {
         Resident agent = state.agent(inTheWay.agent());
         Effects.Pending effect = agent == null ? null : agent.effects.get(inTheWay.number());
         if (agent == null
                 || effect == null
-                || !effect.released()
+                || !effect.isCommandUnderWay()
                 || Progress.of(agent).phase(effect.number()) instanceof Phase.Ending
                 || !LostAttempts.isLost(agent, pastDeadline(agent, effect), uplinks)) {
             return;
