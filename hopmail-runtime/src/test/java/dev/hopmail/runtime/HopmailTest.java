@@ -7,7 +7,6 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.Networks;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,7 +27,7 @@ final class HopmailTest {
             String dead = "127.0.0.1:" + stopped.listen("127.0.0.1:0");
             stopped.close();
             Path admin = ours.issue(Identity.Role.ADMIN, "admin");
-            assertThatThrownBy(() -> Hopmail.connect(List.of(stranger, dead), admin, Duration.ofSeconds(5)))
+            assertThatThrownBy(() -> Hopmail.connect(List.of(stranger, dead), admin))
                     .isInstanceOf(HopmailException.class)
                     .hasMessageContaining(stranger + ": TLS failed")
                     .hasMessageMatching(".*" + dead + ": [^;]*refused.*");

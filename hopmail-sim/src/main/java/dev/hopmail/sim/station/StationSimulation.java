@@ -58,7 +58,8 @@ public final class StationSimulation {
         this.seed = seed;
         world = new World(seed);
         dice = world.dice();
-        story = Story.values()[Math.floorMod(seed, Story.values().length)];
+        // Nine seeds in fifty tell the sixth story, so that the others keep theirs.
+        story = Math.floorMod(seed, 50) > 40 ? Story.TWO_FORMS : Story.values()[Math.floorMod(seed, 5)];
         station = new Station(world, story == Story.UNTIMED);
     }
 
@@ -93,7 +94,7 @@ public final class StationSimulation {
         nemesis.start(plan.faultGapNanos());
         world.repeat(dice.anyScale(10 * World.MILLI, 200 * World.MILLI), () -> storm, () -> {
             if (!moving && story == Story.TWO_FORMS) {
-                station.changeTwice(seed / Story.values().length % 2 == 0);
+                station.changeTwice(seed % 2 == 0);
             } else if (!moving) {
                 station.change();
             }
