@@ -90,33 +90,6 @@ The run ended before its restore. On the same cores `d2eb09bd` was late after th
 In the layout `upgrade`, seed 84118 on `bd2307a9` broke only I11, 60 times. Each was a replay that did not report a jump with 16 later ones, while a server still ran 0.7.0, which keeps no more.
 The judge had lost that excuse for every release. It has it back for that time alone, which is **weaker**, and [right](#two-changes-that-lacked-a-second-reader). The same record then passes.
 
-These changes came later, and want a second reader.
-
-| Test | Change |
-|---|---|
-| The control of `restore-onto-new-machines` | It demanded that old servers which a restore was told are off go on serving. Since 0.7.0 they must stop when reached, so it always failed. It now demands that they serve after the refused restore, and that they stop and keep their data after the other |
-| `UnformedGroupTest.itIsNotMovedButGivenOtherFounders` | The founder is now stopped first. Replacing one that runs [was the bug](bugs/log/removal-races-a-depots-founding.md), and two new tests cover that |
-| `SuspensionTest.aLeaderWhoseClockKeepsLeaping…` | It was an expected failure. It must now commit within 2 s, where it had 10, and also with 100 leaps a second |
-
-## The spool's takeovers
-
-Their author made these changes, and nobody else has read them yet.
-
-| Test | Change |
-|---|---|
-| `EventsOnce` | Stricter. No event may come late after a spool was emptied |
-| `StationSeedsTest` | A sixth story changes which seed tells which. It runs 48 seeds, so each still has eight |
-| `SpoolTest`, four tests with a standby | Their exact results have the new gap before a takeover's first event |
-| `SpoolTest`, a second report after a restart | It demanded that a copy act twice after 1 s of a connection, which was the bug. The connection now lasts 310 s first |
-| `BlocksTest` | Damage to a preface leaves its record readable as at level 8. All other records must still be whole |
-| `WireTest`, three tests of reads | A read in doubt now waits, where it failed and was tried again. They check that same read's value |
-
-## Questions and timers
-
-`caught-wait-limit-pauses-agent` reached the limit on timers with the questions of an earlier turn, which [no longer count](bugs/mail/question-for-each-waiting-message-pauses-agent.md). It now asks all 10,001 in one turn, and demands the same. It wants a second reader.
-
-`host-without-code-is-called-healthy` broke only the temporary folder, though a host first tries its own, so its trigger did nothing. It now breaks both, which is stricter.
-
 ## Two changes that lacked a second reader
 
 A model that wrote neither read them.
@@ -126,20 +99,30 @@ A model that wrote neither read them.
 | The judge's excuse for I11 during an upgrade | **Weaker**, and right | 0.7.0 keeps 16 gaps (`Progress.MOST_GAPS`), and no new code can change its answer. The excuse covers only a `duplicate` that names no jump, and ends with the last server's restart. `test_judge.py` has both sides. It does not ask which server led, and it counts later jumps when they are sent, not when they are saved |
 | `ShortGapsTest`, from 0.7 to 0.75 | **Weaker** for one leader, and stricter for the rest | The change of the product did break the old bound: a half-busy leader's median is now 0.704 of the usual. That is a small cost, which the commit did not state, and a further loss of 0.045 would now pass. The new case has 0.485 against 0.55, and the bound on reported load went from 8 to 6. No promise rests on either |
 
-## Checks that are strict again
+## Changes since `584301ab5`
 
-Their author made these changes, and nobody else has read them yet. [What is still loose](predictable-ci.md#what-is-still-loose) has the rest.
+Another model that wrote none of these read them, and its verdicts are model-labelled. Nobody else has checked its three repairs.
+It ran those three and one mutant, and nothing else. [What is still loose](predictable-ci.md#what-is-still-loose) has the rest.
 
-| Test | Change |
-|---|---|
-| `EffectsOnce` | Stricter. "Holds could not be checked" needs a depot whose question went unanswered, or a roster that had no leader or was cut off. A new mutant is caught at seed 2, and was at seed 22 without this |
-| `Progress` | Stricter. A new server's share gets its ten minutes only after a move that was really called off |
-| `SourceSimulation` | Stricter. A refused restore must name a server that was restarted or added |
-| `RelaysTest`, `FleetFailoverTest`, `SupervisorCallerTest` | Stricter. They have the full load again, time the hosts again, and give a call 8 s when the roster's leader is silent |
-| The judge of deadlines | Stricter. A call has 0.3 s, where it had 3 s. It is timed by the kernel, since the mock read some calls 1.1 s late. A freeze excuses it only if it began by the deadline |
-| The judge of holds | Stricter. A hold whose release all depots confirmed stops no later command. A depot that missed a hold may fire only a command of under 6 s |
-| The plant `false receipt` | As strict. It now takes a number that was acknowledged. With another, the planted record broke nothing, and failed a sound run |
-| `parallel-roster-orders` | **Weaker** on a whole order's time. The 17 s now bound each call, and no longer the caller's own pauses between calls |
-| `restore-killed-at-each-step` | As strict. It keeps looking for a standstill, where it looked once |
-| `restart-during-waiting-move-stays-down` | As strict on its verdict, unless a server that the host cannot reach took over its depot. It waits 150 s for the alert that sets its scene, where it waited 40 |
-| `arrange_leaders` | **Weaker**. If eight restarts do not help, its script exits with 3 and is named, where it failed the run |
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `StationSeedsTest` | **Weaker**, now mended | A sixth story had given most seeds another story. The first 40 have their own again, and pass. Eight more tell the new one |
+| `HopmailTest` | Its timing had changed, now mended | It gave a TLS handshake 5 s, which a crowded machine can miss. It has the default timeout again |
+| `parallel-roster-orders` | **Weaker**, partly mended | The 17 s bounded each call alone, so an order could lose to others for minutes, [as it once did](late-http-orders.md). They now bound all its calls together, but not the script's random pauses. One run took 4.5 s, and 10.1 s with those |
+| `restart-during-waiting-move-stays-down` | **Weaker** on its scene | An alert that takes 150 s, where it had 40. It also exits with 3 if a server that the host cannot reach took over its depot |
+| `arrange_leaders` | **Weaker** | If eight restarts do not help, its script exits with 3, where it failed the run |
+| The record check's `SLOW` | **Weaker** | A stall on cores that are under a tenth idle exits with 3, which `run-all` allows. A hang that spins looks the same |
+| `restore-killed-at-each-step` | Slightly **weaker**, and right | A standstill that begins late. It must still say to run the restore again, and that must work |
+| `SpoolTest`, four tests with a standby | **Weaker**, by design | A gap before a takeover's first event, though nothing was lost. The results are still exact |
+| `SpoolTest`, a second report after a restart | Stricter on repeats, **weaker** on loss | It had demanded the bug. For five minutes a new change in the other form is now a gap. `SpoolTakeoverTest` has both sides |
+| `caught-wait-limit-pauses-agent` | Another claim, and as strict on it | An earlier turn's questions [no longer count](bugs/mail/question-for-each-waiting-message-pauses-agent.md), so it asks all 10,001 in one turn |
+| The control of `restore-onto-new-machines` | Rightly replaced | It demanded that old servers go on serving after a take-over, which 0.7.0 forbids. They must serve after the refused restore, and stop and keep their data after the other |
+| `UnformedGroupTest.itIsNotMovedButGivenOtherFounders` | Rightly replaced | Its founder is stopped first. Replacing one that runs [was the bug](bugs/log/removal-races-a-depots-founding.md), and two new tests cover that |
+| `BlocksTest` | As strict | A record whose preface is damaged, read as at level 8. The damage must still be reported |
+| `WireTest`, three tests of reads | As strict | Nothing. A read in doubt now waits, and they check that same read's value |
+| `KnownBlameIssuesTest`, `SuspensionTest`, `LongListsTest`, `ShortAlertsTest`, `ThinLineTest` | Stricter | Nothing. Eight expected failures must now pass, four of them in `SharedBlameTest` |
+| `EventsOnce`, `EffectsOnce`, `Progress`, `SourceSimulation` | Stricter | Nothing. No event may come late after a spool was emptied, and the other excuses now need evidence |
+| `RelaysTest`, `FleetFailoverTest`, `SupervisorCallerTest`, `host-without-code-is-called-healthy`, `grant-limits-every-route` | Stricter | Nothing. They have their full load, checks or trigger |
+| The judges of deadlines and holds | Stricter | Nothing. A late call has 0.3 s, where it had 3 s, so a host that stalls that long before its write fails a run |
+| `fast-leader-expires-at-restart`, `deposed-leader-calls-host-safe`, `recall-ends-broadcast-early`, `status-healthy-while-agents-are-stranded` | As strict | Nothing. They try harder to set their scenes |
+| The plant `false receipt`, `RandomSurveysTest`, four mutants, and the other tests and rigs | As strict | Nothing. They follow the code, or gained cases |

@@ -23,7 +23,7 @@ Two longer runs, with plants, broke no promise. One of them had wrong clocks. Ea
 
 | Failure | What is known |
 |---|---|
-| `parallel-roster-orders` took 19.3 s of 17 | The script's fault. Seventy orders take each other's tags, and it counted their random pauses before each repeat. In a crowded run the slowest order took 10.4 s, and the slowest call 1.4 s. It now times calls |
+| `parallel-roster-orders` took 19.3 s of 17 | The script's fault. Seventy orders take each other's tags, and it counted their random pauses before each repeat. In a crowded run the slowest order took 10.4 s, and the slowest call 1.4 s. It now times all of an order's calls together |
 | `restart-during-waiting-move-stays-down`: "the move did not wait" | It did wait, as the status in that error shows, but its alert had not come in 40 s. The alert counts 1,000 ticks of 10 ms, and a starved thread drops ticks. That run's servers logged round trips of 1.7 s, so this is the likely cause, though its ticks were not counted. Its old depot had also passed to another leader, which the script now notices |
 | `restore-killed-at-each-step` | It looked once for a standstill, which a slow server could begin later. It now keeps looking. That race was never seen |
 | `rollback-twice-pauses-new-agents`: an upload got no answer in 20 s | Not proved, since its logs are gone. It passed one more crowded run. The upload only sets its scene |
