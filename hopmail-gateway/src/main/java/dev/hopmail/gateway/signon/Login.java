@@ -10,7 +10,9 @@ import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.runtime.tls.Delegation;
 import dev.hopmail.runtime.tls.TrustedAuthorities;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -20,6 +22,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -69,6 +72,7 @@ public final class Login {
         for (String seed : seeds) {
             String address = Names.httpAddressOf(seed);
             try {
+                requireHandshake(address);
                 HTTPResponse response = request("https://" + address + "/v1/sign-on" + path, token, body)
                         .send();
                 JsonNode answer = Json.MAPPER.readTree(Objects.requireNonNullElse(response.getBody(), ""));
@@ -83,6 +87,17 @@ public final class Login {
             }
         }
         throw new IOException("no server could sign you on. " + Names.summary(failures));
+    }
+
+    /** A frozen server's kernel still takes connections, and a request's connect timeout does not cover the handshake. */
+    private void requireHandshake(String address) throws IOException {
+        try (Socket line = new Socket(Proxy.NO_PROXY)) {
+            line.connect(new InetSocketAddress(Names.hostOf(address), Names.portOf(address)), (int) CONNECT.toMillis());
+            line.setSoTimeout((int) CONNECT.toMillis());
+            SSLSocket secured = (SSLSocket) sockets.createSocket(line, Names.hostOf(address), line.getPort(), true);
+            secured.startHandshake();
+            secured.close();
+        }
     }
 
     /** Not by the JDK's HttpClient, which refuses some machines' names. A proxy that leads to the provider need not lead to the cluster. */

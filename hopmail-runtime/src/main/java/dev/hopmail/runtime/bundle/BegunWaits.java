@@ -34,13 +34,16 @@ final class BegunWaits {
             new Taker(WAIT, "then", "(Ljava/lang/String;)V", 0),
             new Taker(WAIT, "then", "(Ljava/lang/String;Ljava/lang/Object;)V", 0)));
     private final Set<String> named = new HashSet<>();
+    private final Set<String> steps;
     private boolean anyName;
 
-    private BegunWaits() {}
+    private BegunWaits(Set<String> steps) {
+        this.steps = steps;
+    }
 
     /** Gives those whose names reach {@link Wait#then} as constants, also through helpers. If any other text may, it gives all. */
     static Set<String> among(Set<String> steps, Path jar) throws IOException {
-        BegunWaits found = new BegunWaits();
+        BegunWaits found = new BegunWaits(steps);
         for (int known = 0; !steps.isEmpty() && !found.anyName && known < found.takers.size(); ) {
             known = found.takers.size();
             ApiUse.forEachClass(jar, found::read);
@@ -71,9 +74,10 @@ final class BegunWaits {
                 called -> takersOf(called).stream().map(Taker::parameter).toList())) {
             switch (origin) {
                 case ArgumentOrigins.Text(String text) -> named.add(text);
-                // A bridge's callers may be in the JDK.
+                // A bridge's callers may be in the JDK, and a step's is the host.
                 case ArgumentOrigins.Parameter(int index)
-                when !method.flags().has(AccessFlag.BRIDGE) ->
+                when !method.flags().has(AccessFlag.BRIDGE)
+                        && !steps.contains(method.methodName().stringValue()) ->
                     takers.add(new Taker(
                             "",
                             method.methodName().stringValue(),

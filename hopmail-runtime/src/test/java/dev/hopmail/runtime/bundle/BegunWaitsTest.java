@@ -67,6 +67,12 @@ final class BegunWaitsTest {
         }
     }
 
+    static final class Context {
+        void a(Wait wait, String context) {
+            wait.then(context);
+        }
+    }
+
     @Test
     void constantsAreFollowedThroughBranchesAndVariables() throws IOException {
         assertThat(begunIn(Constants.class)).containsExactlyInAnyOrder("a", "b", "c", "d");
@@ -79,7 +85,7 @@ final class BegunWaitsTest {
 
     @Test
     void anyOtherNameMayBeAnyStep() throws IOException {
-        for (Class<?> code : List.of(Joined.class, Referenced.class, Captured.class)) {
+        for (Class<?> code : List.of(Joined.class, Referenced.class, Captured.class, Context.class)) {
             assertThat(begunIn(code)).as(code.getSimpleName()).isEqualTo(STEPS);
         }
     }

@@ -376,6 +376,34 @@ class ApprovalsTest extends GrantedGrid {
         assertThat(grid.outcomes).singleElement().matches(end -> end.detail().contains("lacks the right to send"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onceTheHostThatItSentToIsRemovedASenderCountsWhileItHasItsGrant(boolean keepsGrant) {
+        String neighbour = grid.cluster.shape().hosts().stream()
+                .filter(host -> !host.equals("host-1")
+                        && grid.cluster.topology().regionOfHost(host).equals(near))
+                .findFirst()
+                .orElseThrow();
+        grant("user:eve", "send", near, "");
+        grant("user:eve", "send", grid.cluster.topology().regionOfHost(elsewhere), "");
+        grid.await(person("eve").sender("user:eve").send(CREW, grid.script(turn -> {
+            turn.hop(neighbour);
+            turn.effect(close(neighbour));
+        })));
+        grid.runSeconds(3);
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of("host-1"), true)));
+        grid.runSeconds(2);
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveHosts(List.of("host-1"))));
+        grid.runSeconds(2);
+        if (!keepsGrant) {
+            remove("user:eve", "send", near, "");
+        }
+
+        waiting().forEach(request -> approve(bob, request));
+
+        assertThat(grid.statuses()).containsExactly(keepsGrant ? Outcome.Status.CONFIRMED : Outcome.Status.REFUSED);
+    }
+
     @Test
     void aRegionsSenderStillCountsOnceItsAgentHasHoppedOn() {
         grant("user:eve", "send", near, "");

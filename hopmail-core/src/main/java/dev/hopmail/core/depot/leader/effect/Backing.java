@@ -29,10 +29,10 @@ final class Backing {
             return barred + " stood behind it, and has been revoked";
         }
         GrantedSender sender = backers.sender();
-        // At the host that it sent to, since its agent's hops take no right from it.
         ServerAnswer.Refused lost = sender == null
                 ? null
-                : Access.refusal(sender.client(), Need.at(Right.SEND, agent.name, sender.host()), topology);
+                : Access.refusal(
+                        sender.client(), Need.at(Right.SEND, agent.name, judgedAt(sender, agent, topology)), topology);
         if (lost != null) {
             return "the request by " + backers.requester() + " no longer counts: " + lost.detail();
         }
@@ -44,5 +44,10 @@ final class Backing {
             }
         }
         return null;
+    }
+
+    /** The host that it sent to, since its agent's hops take no right from it. A removed host is in no region, so the agent's stands in. */
+    private static String judgedAt(GrantedSender sender, Resident agent, Topology topology) {
+        return topology.host(sender.host()) == null ? agent.host : sender.host();
     }
 }
