@@ -85,6 +85,17 @@ public abstract class Codec<T> {
         return encode(value, FORMAT);
     }
 
+    /** The value without the components that are newer than that format, which must be able to do without them. */
+    public final T fitted(T value, int format) {
+        Out out = new Out(256);
+        out.useFormat(format);
+        write(out, value);
+        if (out.spoiled()) {
+            out.checkWhole();
+        }
+        return decode(Slice.of(out.toBytes()), format);
+    }
+
     /** Decodes exactly one value. */
     public final T decode(byte[] bytes) {
         return decode(Slice.of(bytes), FORMAT);

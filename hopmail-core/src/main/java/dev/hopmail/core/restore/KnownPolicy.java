@@ -3,8 +3,6 @@ package dev.hopmail.core.restore;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.PolicyRuns;
-import dev.hopmail.core.cluster.SignOn;
-import dev.hopmail.core.node.Feature;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,10 +22,7 @@ final class KnownPolicy {
         for (Policy rival : site.rivalPolicies()) {
             policy = rival.limitsCommands() ? withLimitsOf(policy, rival, mapVersion) : policy;
         }
-        SignOn provider = policy.signOn();
-        return provider == null || site.eraWillHave(Feature.DATED_SIGN_ON)
-                ? policy
-                : policy.withSignOn(provider.since(0));
+        return policy;
     }
 
     private Policy ofKeptSide(long mapVersion) {

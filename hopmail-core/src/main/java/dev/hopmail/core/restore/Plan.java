@@ -9,11 +9,14 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.RosterRewrite;
@@ -51,6 +54,7 @@ public final class Plan {
     private final RosterRewrite roster;
     private final Census census;
     private final Losses losses;
+    private final int level;
     private final ClusterMap map;
     private final Exclusion exclusion;
     private final Rewrite rewrite;
@@ -71,22 +75,33 @@ public final class Plan {
         }
         site.learnFrom(contents, remains);
         exclusion = new Exclusion(contents, site, order.switchedOff());
-        map = place(contents, order.layout().apply(site.map()));
-        exclusion.requireTrusted(map, servers());
+        ClusterMap placed = place(contents, order.layout().apply(site.map()));
+        exclusion.requireTrusted(placed, serversOf(placed));
         Invariant.check(
-                map.era() > Math.max(site.highestEra(), contents.era()),
+                placed.era() > Math.max(site.highestEra(), contents.era()),
                 "a restore begins an era above every known one");
         Invariant.check(
-                map.revokedIdentities().containsAll(site.map().revokedIdentities()),
+                placed.revokedIdentities().containsAll(site.map().revokedIdentities()),
                 "a restore forgets no revocation that the servers know");
         census = new Census(contents, remains, group -> progress.accept("Checking " + group.label()));
         if (remains.source() != Restore.Source.SALVAGE) {
             requireOneMoment(contents);
         }
+        // Only now has every group been replayed. What the servers know may be newer than all of them.
+        level = remains.level();
+        map = fitted(placed);
+        holds = Codec.of(HoldAnswer.Known.class).fitted(site.holds(), level);
         losses = Losses.of(contents, remains, census, site.silent());
         rewrite = new Rewrite(remains, census, map, order.micros());
-        holds = site.holds();
         roster.keepHolds(holds, order.operator(), order.micros(), map.era());
+    }
+
+    /** As the new era's level can store and send it. */
+    private ClusterMap fitted(ClusterMap placed) {
+        List<String> revoked =
+                Feature.BOUNDED_LISTS.existsAt(level) ? placed.revoked() : PolicyRuns.spelledOut(placed.revoked());
+        return Codec.of(ClusterMap.class)
+                .fitted(placed.reseated(placed.servers(), placed.groups(), placed.hosts(), revoked), level);
     }
 
     private ClusterMap place(ClusterMap contents, ClusterMap wanted) {
@@ -209,7 +224,7 @@ public final class Plan {
 
     /** The level at which the new era begins. */
     public int level() {
-        return remains.level();
+        return level;
     }
 
     /** Those that the running servers have. */
@@ -228,7 +243,11 @@ public final class Plan {
 
     /** Those that get a folder: all of the new map's that answer, spares too. */
     public List<ClusterMap.Server> servers() {
-        return site.running().stream().filter(map.servers()::contains).toList();
+        return serversOf(map);
+    }
+
+    private List<ClusterMap.Server> serversOf(ClusterMap placed) {
+        return site.running().stream().filter(placed.servers()::contains).toList();
     }
 
     /** The chunks of that group's first snapshot. */

@@ -7,14 +7,10 @@ import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
-import dev.hopmail.core.cluster.PolicyRuns;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.hold.HoldAnswer;
-import dev.hopmail.core.hold.HoldSet;
 import dev.hopmail.core.log.Pedigree;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import java.util.Collections;
@@ -55,8 +51,6 @@ public final class Site {
     private ClusterMap map;
     private Set<String> otherSide = Set.of();
     private boolean forked;
-    /** That of the new era, which can hold nothing newer. */
-    private int level = Release.CURRENT.newest();
 
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
@@ -140,20 +134,12 @@ public final class Site {
 
     /** What any map that it has heard revokes. Versions do not say which knows more, since emptied servers count anew. */
     List<String> revoked() {
-        return eraWillHave(Feature.BOUNDED_LISTS) ? List.copyOf(revoked) : PolicyRuns.spelledOut(revoked);
+        return List.copyOf(revoked);
     }
 
     /** As the running servers have them now. */
     HoldAnswer.Known holds() {
-        HoldAnswer.Known known = KnownHolds.recall(connection, this, otherSide);
-        return eraWillHave(Feature.CONFINED_HOLDS)
-                ? known
-                : new HoldAnswer.Known(
-                        known.holds().stream().map(HoldSet::unconfined).toList(), known.released());
-    }
-
-    boolean eraWillHave(Feature feature) {
-        return feature.existsAt(level);
+        return KnownHolds.recall(connection, this, otherSide);
     }
 
     List<String> shunned() {
@@ -192,7 +178,6 @@ public final class Site {
 
     /** Servers that have lost their disks know only their cluster files. If they are that map's, it says who else is. */
     void learnFrom(ClusterMap restored, Remains remains) {
-        level = remains.level();
         otherSide = remains.otherSide();
         forked = remains.rosterForked();
         if (forked && restored.era() == map.era() && !Collections.disjoint(restored.servers(), map.servers())) {

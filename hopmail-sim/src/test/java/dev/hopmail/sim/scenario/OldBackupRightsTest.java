@@ -2,17 +2,23 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.SignOn;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,5 +114,57 @@ class OldBackupRightsTest extends GrantedGrid {
         assertThat(map().revoked())
                 .hasSize(grid.await(grid.client.confirmedTopology()).revocations());
         assertThat(map().rules().grants()).hasSize(3);
+    }
+
+    private void wipe(int... groups) {
+        Runnable elect = drop(frame -> frame instanceof LogFrame.Poll);
+        List<SimServer> servers = grid.cluster.servers();
+        servers.forEach(server -> server.machine().kill());
+        for (int group : groups) {
+            servers.forEach(server -> server.folder().put(group, new MemoryStorage(1)));
+        }
+        servers.forEach(server -> grid.cluster.restart(server.machine()));
+        grid.cluster.world().after(World.SECOND / 2, elect);
+    }
+
+    @Test
+    void aSalvageOfTheBackupAloneFitsTheServersNewerMapToItsLevel() {
+        SignOn provider = new SignOn("https://id.example", "grid", "grid", "sub", "groups", "openid", "");
+        changePolicy(new RosterRequest.SetSignOn(provider));
+        change(new RosterRequest.AssignDevices("host-1", List.of("tie"), true));
+        change(new RosterRequest.AssignDevices("host-2", List.of("tie"), true));
+        grid.runSeconds(3);
+        assertThat(map().hosts()).anyMatch(host -> host.lost() != 0);
+        wipe(map().groups().stream().mapToInt(ClusterMap.Group::id).toArray());
+
+        Plan plan = backup.salvage();
+
+        assertThat(plan.level()).isEqualTo(RollingUpgrade.PREVIOUS.newest());
+        assertThat(plan.map().rules().signOn()).isEqualTo(provider);
+        assertThat(plan.map().hosts()).allMatch(host -> host.lost() == 0);
+        settle();
+        install(RollingUpgrade.PREVIOUS);
+        assertThat(map().rules().signOn()).isEqualTo(provider);
+    }
+
+    @Test
+    void aSalvageOfALostRosterKeepsAllThatTheDepotsLevelHolds() {
+        changePolicy(new RosterRequest.SetSignOn(
+                new SignOn("https://id.example", "grid", "grid", "sub", "groups", "openid", "")));
+        SignOn dated = map().rules().signOn();
+        grant("user:ana", "hold", near, "");
+        HoldStatus held = grid.await(person("ana").hold(new HoldScope(near, "", "tie"), "", "work"));
+        grid.runSeconds(3);
+        wipe(ClusterMap.ROSTER);
+        grid.runSeconds(3);
+
+        Plan plan = Backup.salvage(grid.cluster);
+
+        assertThat(plan.level()).isEqualTo(Release.CURRENT.newest());
+        assertThat(plan.holds())
+                .allMatch(Hold::confined)
+                .map(Hold::id)
+                .containsExactly(held.hold().id());
+        assertThat(plan.map().rules().signOn()).isEqualTo(dated);
     }
 }
