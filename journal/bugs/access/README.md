@@ -83,3 +83,6 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [`hosts add admin` overwrote the admin's credentials](host-named-admin-takes-its-keys.md)
 - [`join` put `stores_ids` back, and a breaker acted twice](join-brings-back-removed-settings.md)
 - [`revoke` removed a host in place of the client of that name](revoke-misses-client-named-as-host.md)
+- [A token that was bound to a key worked without that key](bound-token-passes-for-a-bearer.md)
+- [A region's reader could read another region's broadcast](regions-reader-sees-a-broadcast.md)
+- [A stolen issuer makes any identity (K34, open)](stolen-issuer-makes-an-admin.md)

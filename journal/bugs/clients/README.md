@@ -41,3 +41,7 @@ The Java and Python clients, the HTTP API, the command line and the console. [Th
 - [The test kit's `crashMidHop` could kill nothing](crash-mid-hop-kills-nothing.md)
 - [`hopmail send` garbled one message and refused another](send-garbles-or-refuses-arguments.md)
 - [`why` and `history` left records out without saying so](why-is-silently-incomplete.md)
+- [Java gave up on a balancer that passed on refusals](balancer-passes-on-refusals.md)
+- [The console said too little of approvals, stops and slips](console-explains-too-little.md)
+- [Python waited out a frozen server behind a balancer](python-waits-out-frozen-server-behind-balancer.md)
+- [Two slips got misleading errors](slips-get-misleading-errors.md)

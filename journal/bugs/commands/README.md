@@ -157,3 +157,8 @@ Commands, devices, connectors and clocks. [The index](../README.md) lists the ot
 - [Without the roster, an unknown outcome delayed its namesakes](unknown-outcome-delays-namesakes.md)
 - [`drain` said safe while a device was still working](drain-cuts-command-at-election.md)
 - [`retryAfter(null)` ended host after host](null-retry-after-ends-every-host.md)
+- [A rescued agent that kept reading never got its command's outcome](busy-rescued-agent-never-ends-attempt.md)
+- [A depot forgot the attempt of an agent that had left](new-leader-forgets-rescued-attempt.md)
+- [A Modbus unit that lost one answer was never asked again](one-lost-answer-starves-a-modbus-unit.md)
+- [A device with no registered host was assigned past an attempt](removed-hosts-device-passes-attempt.md)
+- [A host with a slow clock sent commands after their `before`](slow-host-sends-after-before.md)

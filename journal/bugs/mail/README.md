@@ -80,3 +80,4 @@ Mail, hops, timers and the lives of agents. [The index](../README.md) lists the 
 - [Waiting mail filled a client's heap](waiting-mail-ends-client.md)
 - [`KeptDataTest` missed a pointer now and then](kept-data-test-misses-a-pointer.md)
 - [`read` never ended on an agent that hopped often](read-starves-on-hopping-agent.md)
+- [An agent that asked for each waiting message was paused for good](question-for-each-waiting-message-pauses-agent.md)

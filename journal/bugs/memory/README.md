@@ -105,3 +105,10 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [Waiting posts took two thirds of a client's heap](waiting-posts-end-client.md)
 - [With memory short, agents that only passed mail on waited for ever](forwarders-held-for-ever.md)
 - [Moving idle hosts stalled a depot that had many unknown outcomes](moving-hosts-resends-every-unknown-outcome.md)
+- [An early host ended a new cluster's roster](early-host-ends-new-roster.md)
+- [A flood of attempts delayed the emergency stop](flood-of-attempts-delays-the-stop.md)
+- [Holds that were placed at once choked their server](holds-at-once-choke-their-server.md)
+- [Reviews of many large agents stalled their depot](large-agents-reviews-stall-their-depot.md)
+- [A listing of holds on hosts delayed the emergency stop by 25 s](listing-host-holds-delays-emergency-stop.md)
+- [Many small loads failed their host](small-loads-fail-their-host.md)
+- [Unknown outcomes delayed the emergency stop's answer](unknown-outcomes-delay-the-stop.md)

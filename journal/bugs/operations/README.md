@@ -143,3 +143,9 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [`status` was healthy with a server cut off](status-healthy-with-cut-off-server.md)
 - [`status`, `audit`, `events` and `retry --all` left out a district](old-map-hides-a-district.md)
 - [`up` could not start after a host was removed over HTTP](up-fails-after-host-removed.md)
+- [An idle agent waited for a new jar](idle-agent-waits-for-jar.md)
+- [An agent that was never the only suspect ended hosts for ever](killer-hides-beside-busy-neighbour.md)
+- [A large fleet could not add a server](large-fleet-cannot-add-a-server.md)
+- [Rejected mail made `hopmail status` fail](rejected-mail-fails-status.md)
+- [A send hangs as a new server takes its leads](send-hangs-as-new-server-takes-leads.md)
+- [Slow spells heaped depots on some servers](slow-spells-heap-depots.md)

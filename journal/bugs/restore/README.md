@@ -147,3 +147,5 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [`init --like` crashed on a removed host's devices](init-like-crashes-after-host-removed.md)
 - [`trust-disk` could not free groups that were moving](trust-disk-skips-leaving-server.md)
 - [`trust-disk` counted a log that was known to be damaged](trust-disk-hides-known-damage.md)
+- [Hosts that started while a site was lost could not pledge themselves](restarted-hosts-cannot-pledge.md)
+- [`deploy --canary` said that a canary went on after a restore](withdrawn-canary-is-said-to-go-on.md)

@@ -148,3 +148,13 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [Two bridges with one client id lost equal messages](one-client-id-at-two-brokers-loses-messages.md)
 - [Two devices pass for one if a counter serves two agents](side-by-side-devices-pass-for-one.md)
 - [`--rewind-to start` skipped records with no timestamp](rewind-to-start-skips-records-without-timestamp.md)
+- [A backlog doubled changes that came in two forms](backlog-doubles-twofold-changes.md)
+- [A bridge that reached no server raised no alert](cut-off-bridge-raises-no-alert.md)
+- [Moving other devices gave gaps](moving-other-devices-gives-gaps.md)
+- [One doubt cost events at every reboot](one-doubt-costs-events-at-every-reboot.md)
+- [One lost copy gave gaps for ever](one-lost-copy-gives-gaps-for-ever.md)
+- [An MQTT bridge that never got in kept its use](refused-mqtt-bridge-keeps-its-use.md)
+- [A spare dropped minutes of new events](spare-drops-minutes-of-stamped-events.md)
+- [A topic that became compacted was no gap](topic-that-becomes-compacted-is-no-gap.md)
+- [A bridge spun after its clock had gone back](unnumbered-bridge-spins-after-its-clock-went-back.md)
+- [A grant that was taken back hid lost events](withdrawn-grant-hides-lost-events.md)

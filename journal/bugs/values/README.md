@@ -92,3 +92,5 @@ Messages and state as JSON. [The index](../README.md) lists the other folders.
 - [The command line showed raw bytes as a number](cli-shows-raw-bytes-as-number.md)
 - [The manual left out a step for agents on the class path](class-path-agent-cannot-be-created.md)
 - [The manual's way to change a message paused agents at a rollback](advised-changes-break-rollback.md)
+- [A deploy dropped a step that a late host could still wait for](deploy-misses-host-with-older-code.md)
+- [A deploy dropped a step whose name the code puts together](deploy-misses-step-whose-name-is-made.md)

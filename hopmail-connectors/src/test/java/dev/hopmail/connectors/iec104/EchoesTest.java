@@ -6,6 +6,7 @@ import dev.hopmail.api.PointValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,17 @@ final class EchoesTest {
         assertThat(IntStream.range(0, 100).mapToObj(step -> report(step % values, true, Asdu.SPONTANEOUS, 1 + step)))
                 .doesNotContain(Echoes.Verdict.NEW);
         assertThat(report(0, true, Asdu.SPONTANEOUS, 102)).isEqualTo(Echoes.Verdict.NEW);
+    }
+
+    /** An open bug. It counts as skipped while it shows, and fails once it does not. */
+    @Test
+    void norIsOneThatTheBacklogHeldForOverFiveMinutes() {
+        IntStream.range(0, 17).forEach(step -> report(step, false, Asdu.SPONTANEOUS, 0));
+
+        assertThat(report(0, true, Asdu.SPONTANEOUS, 301))
+                .as("this known issue no longer shows: update this test and docs/known-issues.md")
+                .isEqualTo(Echoes.Verdict.NEW);
+        Assumptions.abort("known issue: the copy passes for a new change");
     }
 
     @Test
