@@ -176,7 +176,7 @@ final class AgentLoader {
 
     /** While it is decoded, everything is there twice. */
     private static long peakBytes(Slice whole) {
-        return GUEST_BYTES + 2 * (whole.length() + (long) ITEM_BYTES * WorkingCopy.valueCount(whole));
+        return GUEST_BYTES + 2 * (whole.length() + ITEM_BYTES * WorkingCopy.items(whole));
     }
 
     /** Replaces what is reserved for that copy, if it is admitted. */

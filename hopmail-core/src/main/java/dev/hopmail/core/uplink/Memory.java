@@ -60,6 +60,9 @@ public final class Memory implements MemorySizes {
         }
     }
 
+    /** A timer has a name, a slot, a payload, a cause, and entries in a map and a tree. */
+    static final int TIMER_ITEMS = 3;
+
     private static final long UNSET = 0;
     // Up to this many, looking through them all is cheaper than keeping them sorted.
     private static final int FEW_TIMERS = 16;
@@ -164,10 +167,9 @@ public final class Memory implements MemorySizes {
         }
     }
 
-    /** About how many values and timers it has. */
+    /** About how many values would take as much heap as its values and timers, apart from their bytes. */
     public int items() {
-        // A sorted timer has an entry in the tree too, which is under half an item.
-        return otherValues.size() + timerCount + (sortedTimers == null ? 0 : timerCount / 2);
+        return otherValues.size() + TIMER_ITEMS * timerCount;
     }
 
     /** Brings its fields into the cache. The result means nothing. */

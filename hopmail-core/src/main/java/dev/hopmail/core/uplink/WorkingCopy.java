@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Slice;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,14 @@ public record WorkingCopy(
     /** How an encoded copy begins. */
     public record Head(String name, String type, long incarnation, long turns, int values) {}
 
-    /** How many values an encoded copy has, without decoding them. */
-    public static int valueCount(Slice encoded) {
-        return Codec.of(Head.class).read(Labelled.open(encoded)).values();
+    /** What {@link Memory#items} will be at most for an encoded copy, without decoding it. */
+    public static long items(Slice encoded) {
+        In in = Labelled.open(encoded);
+        int values = Codec.of(Head.class).read(in).values();
+        for (int value = 0; value < values; value++) {
+            in.skipBytes();
+            in.skipBytes();
+        }
+        return values + (long) Memory.TIMER_ITEMS * in.readCount();
     }
 }

@@ -2,9 +2,11 @@ package dev.hopmail.core.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -42,11 +44,15 @@ class AgentLoaderTest {
     }
 
     private static List<DepotFrame.Load> piecesOf(long attachment, int keys) {
+        return piecesOf(attachment, keys, 0);
+    }
+
+    private static List<DepotFrame.Load> piecesOf(long attachment, int keys, int timers) {
         Map<String, Slice> values = new HashMap<>();
         for (int i = 0; i < keys; i++) {
             values.put("meter-" + i, Slice.of(new byte[1]));
         }
-        Memory.Parts memory = new Memory.Parts(values, List.of());
+        Memory.Parts memory = new Memory.Parts(values, IntStream.range(0, timers).mapToObj(i -> new Action.SetTimer("t" + i, 1, Payload.EMPTY, null)).toList());
         WorkingCopy copy =
                 new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false, false, null);
         Pieces pieces = new Pieces(WorkingCopy.class, copy, 0, 128 << 10);
@@ -139,6 +145,16 @@ class AgentLoaderTest {
         IntStream.range(0, 20).forEach(_ -> loader.beat());
         loader.proceed();
         assertThat(loader.awaitedBytes()).isZero();
+    }
+
+    @Test
+    void itsTimersCountTowardItsSize() {
+        piecesOf(1, 3, 20_000).forEach(loader::take);
+        piecesOf(2, 3, 5_000).forEach(loader::take);
+        apart.forEach(Runnable::run);
+
+        assertThat(sent).containsOnlyOnce(new HostFrame.NoRoom(1));
+        assertThat(loaded).containsOnlyKeys(2L);
     }
 
     @Test
