@@ -78,7 +78,7 @@ The line is at four crashes in which nothing ran for another agent.
 |---|---|---|
 | Two on one host that leave no trace | A loss during a wait no longer clears an agent if it came in another suspect's announced turn | Each wait excuses at most eight. A host that is lost less often than that seldom meets five first turns in a row |
 | A command or read that leaves no trace | The eighth lost attempt pauses its agent, if the last four each came first after a wait that cost no host | Those waits add up to ten minutes, as a handler's do |
-| One that passes at its second try, beside handlers or commands | After three such crashes it runs apart from other suspects. A crash in its turn then counts if its turns took under an eighth of the time | Four crashes with another cause all meet such turns once in 4,096 times, and a loss while it is idle starts the count again |
+| One that passes at its second try, beside handlers or commands | After three such crashes it runs apart from other suspects. A crash in its turn then counts if its turns took under an eighth of the time, and a quarter of the heap was free as that one began | Four crashes with another cause all meet such turns once in 4,096 times, and a loss while it is idle starts the count again |
 
 The earlier attempt ran suspects alone and counted every crash that found one. A leak always finds one of two busy agents, so such a crash says nothing unless the turn was an unlikely moment for it.
 

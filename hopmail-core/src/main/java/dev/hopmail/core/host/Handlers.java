@@ -29,6 +29,11 @@ public interface Handlers extends Executor {
         return Long.MAX_VALUE;
     }
 
+    /** How much of that heap is in use now, with its garbage. */
+    default long usedHeapBytes() {
+        return 0;
+    }
+
     /** The part of that heap which the process takes before it has any agent. */
     default long runtimeBytes() {
         return 0;

@@ -81,7 +81,7 @@ final class Scheduler implements Job.Listener {
         this.handlers = handlers;
         this.turnRoom = context.room();
         this.suspects = new Suspects(this::announce, turnRoom::release, host::crashIsNews);
-        this.shares = new TimeShares(context.env());
+        this.shares = new TimeShares(context.env(), handlers);
         this.codeWaits = new CodeWaits(host::fetchesCode);
         this.guests = guests;
         this.host = host;

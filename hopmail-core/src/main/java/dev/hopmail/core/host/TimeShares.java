@@ -20,10 +20,12 @@ final class TimeShares {
     }
 
     private final Env env;
+    private final Handlers handlers;
     private final Map<String, Use> byAgent = new HashMap<>();
 
-    TimeShares(Env env) {
+    TimeShares(Env env, Handlers handlers) {
         this.env = env;
+        this.handlers = handlers;
     }
 
     /** Before its turn starts. No code runs as a process crashes, so the job is told when its share stops being small. */
@@ -35,11 +37,16 @@ final class TimeShares {
             return first;
         });
         use.began = now;
-        long spareNanos = (now - use.since) / PARTS - use.busyNanos;
+        long spareNanos = heapIsLow() ? 0 : (now - use.since) / PARTS - use.busyNanos;
         job.noteShare(spareNanos > 0 ? BlackBox.Share.SMALL : BlackBox.Share.LARGE);
         if (spareNanos > 0) {
             env.schedule(Math.min(spareNanos, LONGEST_NANOS), () -> job.noteShare(BlackBox.Share.LARGE));
         }
+    }
+
+    /** A leak does not end its process at a random moment, but at the next large allocation, however sound its turn. */
+    private boolean heapIsLow() {
+        return handlers.usedHeapBytes() > handlers.heapBytes() / 4 * 3;
     }
 
     void ended(Job job) {

@@ -52,7 +52,11 @@ class AgentLoaderTest {
         for (int i = 0; i < keys; i++) {
             values.put("meter-" + i, Slice.of(new byte[1]));
         }
-        Memory.Parts memory = new Memory.Parts(values, IntStream.range(0, timers).mapToObj(i -> new Action.SetTimer("t" + i, 1, Payload.EMPTY, null)).toList());
+        Memory.Parts memory = new Memory.Parts(
+                values,
+                IntStream.range(0, timers)
+                        .mapToObj(i -> new Action.SetTimer("t" + i, 1, Payload.EMPTY, null))
+                        .toList());
         WorkingCopy copy =
                 new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false, false, null);
         Pieces pieces = new Pieces(WorkingCopy.class, copy, 0, 128 << 10);
