@@ -6,8 +6,8 @@
 
 **Cause.** A restore keeps the holds and the policy that servers and hosts know. It took them as they were, with fields of level 9, into an era of level 8.
 
-**Fix.** `Site` knows the new era's level, and holds and sign-on lose what that level lacks. A host keeps each hold in the older form, also on its disk.
+**Fix.** Holds and sign-on lose what the new era's level lacks. Later fixes changed how: in [the restore](salvage-misjudges-its-level.md) and [on hosts](handed-in-hold-is-widened.md).
 
 **Test.** `OldBackupRightsTest`, whose three cases failed before, and `faults/restore/old-backup-meets-newer-rights`.
 
-**Cost.** Such a hold, or one that only hosts knew, then stops a shared device in every region. People must sign on again.
+**Cost.** Such a hold then stops a shared device in every region. People must sign on again.

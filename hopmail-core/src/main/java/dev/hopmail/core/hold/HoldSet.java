@@ -118,9 +118,4 @@ public final class HoldSet {
                 + Footprint.ofTexts(
                         scope.region(), scope.host(), scope.device(), hold.person(), hold.reason(), hold.caller());
     }
-
-    /** As every level can store it. It stops no less. */
-    public static Hold unconfined(Hold hold) {
-        return new Hold(hold.id(), hold.scope(), hold.person(), hold.reason(), hold.caller(), hold.placed());
-    }
 }

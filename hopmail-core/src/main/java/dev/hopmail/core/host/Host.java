@@ -299,7 +299,7 @@ public final class Host implements Node {
             stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
         }
         offeredNanos = commandLeases.ask();
-        link.send(interlock.holds.offer(newTerm, pairs, env.eras().own().number()));
+        link.send(interlock.holds.offer(newTerm, pairs, env.eras().own().number(), link.level()));
     }
 
     private void stopGuests(int from, int to, long[] pairs) {

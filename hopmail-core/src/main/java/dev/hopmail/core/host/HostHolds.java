@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.client.Hold;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.hold.HoldSet;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -23,7 +24,7 @@ final class HostHolds {
         this.log = log;
         if (kept != null) {
             era = kept.era();
-            kept.holds().forEach(this::add);
+            kept.recalled().forEach(present::add);
         }
     }
 
@@ -41,14 +42,18 @@ final class HostHolds {
         return present.digest();
     }
 
-    HostFrame.Offer offer(long term, long[] pairs, long ownEra) {
+    /** A restore may have gone back to that {@code level}. */
+    HostFrame.Offer offer(long term, long[] pairs, long ownEra, int level) {
         if (era != ownEra) {
             present.remove(Hold.RESTORE);
             present.all().forEach(earlier::add);
             present.clear();
             era = ownEra;
         }
-        return new HostFrame.Offer(term, pairs, digest(), earlier.all());
+        List<Hold> offered = earlier.all().stream()
+                .map(hold -> Codec.of(Hold.class).fitted(hold, level))
+                .toList();
+        return new HostFrame.Offer(term, pairs, digest(), offered);
     }
 
     /** Takes the depot's answer to the offer, which is null if the host has just those that it needs. */
@@ -56,25 +61,20 @@ final class HostHolds {
         earlier.clear();
         if (holds != null) {
             present.clear();
-            holds.forEach(this::add);
+            holds.forEach(present::add);
         }
     }
 
     void change(DepotFrame.HoldsChanged change) {
         change.released().forEach(present::remove);
-        change.placed().forEach(this::add);
-    }
-
-    /** A restore may go back a level, and must still be able to take it. Only depots go by what that leaves out. */
-    private void add(Hold hold) {
-        present.add(HoldSet.unconfined(hold));
+        change.placed().forEach(present::add);
     }
 
     /** Runs that, with their digest, once the disk has the present holds or has failed. */
     void sync(LongConsumer then) {
         long digest = digest();
         if (earlier.isEmpty()) {
-            log.keep(present.isEmpty() ? null : new CommandStore.Held(era, present.all()), () -> then.accept(digest));
+            log.keep(present.isEmpty() ? null : CommandStore.Held.of(era, present.all()), () -> then.accept(digest));
         }
     }
 }

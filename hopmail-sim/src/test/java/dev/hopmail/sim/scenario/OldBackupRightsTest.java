@@ -77,6 +77,22 @@ class OldBackupRightsTest extends GrantedGrid {
                 .containsExactly(held.hold().id());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void atTheNewLevelAHostHandsItInConfined(boolean hostsRestart) {
+        Backup later = new Backup(grid.cluster);
+        grant("user:ana", "hold", near, "");
+        var _ = grid.await(person("ana").hold(new HoldScope(near, "", "tie"), "", "work"));
+        if (hostsRestart) {
+            install(Release.CURRENT);
+        }
+        emptyServers();
+
+        restore(later);
+
+        assertThat(holds()).singleElement().matches(status -> status.hold().confined());
+    }
+
     @Test
     void soIsSignOn() {
         SignOn provider = new SignOn("https://id.example", "grid", "grid", "sub", "groups", "openid", "");
