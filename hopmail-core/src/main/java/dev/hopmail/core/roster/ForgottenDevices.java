@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The hosts that may have any unassigned device, since a salvage may have lost their part of the register. A host is one until
- * the roster knows a device of it, or it has reported and the restore is closed.
+ * The hosts that may have any unassigned device, since a salvage, of this era or an earlier, may have lost their part of the
+ * register. A host is one until the roster knows a device of it, or it has reported and the restore is closed.
  */
 final class ForgottenDevices {
     private final RosterState state;
@@ -20,7 +20,8 @@ final class ForgottenDevices {
     ForgottenDevices(RosterState state) {
         this.state = state;
         ClusterMap map = state.map();
-        salvaged = map.statedEra().restored() && map.restores().getLast().source() == Restore.Source.SALVAGE;
+        salvaged = map.statedEra().restored()
+                && map.restores().stream().anyMatch(restore -> restore.source() == Restore.Source.SALVAGE);
         if (salvaged) {
             map.hosts().stream()
                     .filter(host -> at(host.name()))

@@ -51,6 +51,17 @@ class LostRegisterTest extends HeldGrid {
     }
 
     @Test
+    void itStillKeepsThemWhenALaterBackupIsRestored() {
+        var _ = salvageWithoutRoster(HoldScope.ofHost("host-2"));
+
+        restore(new Backup(grid.cluster));
+
+        assertThatThrownBy(() -> assign("host-1", "tie")).hasMessageContaining("which devices host-2 has");
+        assign("host-2", "tie");
+        assign("host-1", "tap");
+    }
+
+    @Test
     void aHoldOnItsRegionStopsItsRemovalAndOutlastsItsRevocation() {
         var _ = salvageWithoutRoster(region());
         change(new RosterRequest.Drain(List.of("host-2"), true));

@@ -55,7 +55,8 @@ final class LateHolds {
     private static Hold narrowed(Hold hold, String region, String host) {
         HoldScope scope =
                 new HoldScope(region, region.isEmpty() ? host : "", hold.scope().device());
-        return new Hold(idOf(hold, scope), scope, hold.person(), hold.reason(), hold.caller(), hold.placed(), hold.confined());
+        return new Hold(
+                idOf(hold, scope), scope, hold.person(), hold.reason(), hold.caller(), hold.placed(), hold.confined());
     }
 
     private static String idOf(Hold hold, HoldScope narrowed) {
