@@ -19,6 +19,9 @@ The depot asks the agent five times a second whether that attempt is over. An un
 **A bug of the first fix.** A dead host was moved with its parked agent. Nobody waited for the attempt in the new district, so it was never given up, and the old district's commands at a shared device expired for good.
 The old depot's question now counts as someone waiting (`moved-dead-host-blocks-shared-device`, and `OneVerdictTest.soItDoesAfterItsDeadHostHasChangedDistrict`, which failed before).
 
+**A second.** A depot that the agent had only passed through never heard of the unknown outcome, and so kept its note, which refused the device's move. The outcome is now the answer to its question
+(`ended-attempt-keeps-device-from-moving`, and `DepartedAttemptsTest.noDepotOnItsWay…`, which failed before).
+
 **Test.** `DepartedAttemptsTest`, whose cases all failed before. The scripts are `new-leader-forgets-rescued-attempt` and `moved-device-passes-travelling-attempt`.
 
 **Cost.** It needs level 9. While the agent's new depot is out of reach, commands at that device wait, and may expire.

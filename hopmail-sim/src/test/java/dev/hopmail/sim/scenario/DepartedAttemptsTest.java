@@ -99,7 +99,23 @@ class DepartedAttemptsTest extends HeldGrid {
     }
 
     @Test
-    void norWhileItsAgentFollowsItsHost() {
+    void noDepotOnItsWayKeepsTheAttemptOnceItsOutcomeIsUnknown() {
+        loseTheDistrict();
+        awaitRescue();
+        grid.restart("host-1");
+
+        grid.runSeconds(10);
+
+        assertThat(grid.host()).isEqualTo("host-1");
+        assertThat(grid.statuses()).containsExactly(UNKNOWN);
+        assertThat(grid.cluster.topology().depots())
+                .flatMap(depot ->
+                        stateOf(depot).unknownOutcomes.underWayAt("tie").toList())
+                .isEmpty();
+    }
+
+    @Test
+    void theDeviceIsNotMovedWhileItsAgentFollowsItsHost() {
         Runnable mend = drop(frame -> frame instanceof ParcelFrame.Piece);
         String spare = farHost();
         change(new RosterRequest.MoveHosts(List.of("host-1"), depotOf(spare)));

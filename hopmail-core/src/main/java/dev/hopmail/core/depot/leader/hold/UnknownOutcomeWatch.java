@@ -138,7 +138,10 @@ public final class UnknownOutcomeWatch implements Reviewer {
     }
 
     public void asked(Resident agent, Body.AskResolved question) {
-        if (!hasEnded(agent, question.number(), question.attempt())) {
+        Effects.Pending effect = agent.effects.get(question.number());
+        if (question.attempt() != 0 && effect != null && effect.unknown() && question.depot() != context.group()) {
+            context.send(question.depot(), new HoldFrame.Unknown(List.of(UnknownOutcomes.of(agent, effect))));
+        } else if (!hasEnded(agent, question.number(), question.attempt())) {
             return;
         } else if (question.depot() == context.group()) {
             forget(question.id());
