@@ -10,4 +10,4 @@
 
 **Test.** The script, and `EchoesTest`.
 
-**Cost.** A point whose station begins to send only stamped reports gives up to that many gaps.
+**Cost.** A point whose station begins to send only stamped reports gives up to that many gaps. [A later fix](stamped-events-pay-for-unstamped-ones.md) counts by value instead.

@@ -22,7 +22,6 @@ final class Echoes {
     private static final int MOST_CHANGES = 16;
     private static final int MOST_LEFT_OUT = 16_384;
     private static final long WITHIN_NANOS = 30_000_000_000L;
-    private static final long OWED_NANOS = 300_000_000_000L;
 
     enum Verdict {
         NEW,
@@ -68,10 +67,7 @@ final class Echoes {
         }
     }
 
-    /** How many of a point's changes were dropped before their copies came, and when the last was. */
-    private record Owed(int copies, long nanos) {}
-
-    private final Map<String, Owed> owed = new HashMap<>();
+    private final OwedCopies owed = new OwedCopies();
 
     /** By point, oldest first. */
     private final Map<String, Deque<Change>> changes = new HashMap<>();
@@ -88,7 +84,7 @@ final class Echoes {
     /** The time without a connection does not count. */
     void connected(long nanos) {
         changes.values().forEach(ofPoint -> ofPoint.forEach(change -> change.nanos += nanos - heardNanos));
-        owed.replaceAll((_, old) -> new Owed(old.copies, old.nanos + nanos - heardNanos));
+        owed.postpone(nanos - heardNanos);
         heardNanos = nanos;
         connectedAtBeat = beats;
         leftOut.replaceAll((_, _) -> beats);
@@ -128,10 +124,7 @@ final class Echoes {
         if (verdict == Verdict.NEW && repeatable.contains(report)) {
             verdict = Verdict.DOUBTFUL;
         }
-        Owed debt = owed.computeIfPresent(report.point(), (_, old) -> nanos - old.nanos > OWED_NANOS ? null : old);
-        int copies = debt == null ? 0 : debt.copies;
-        if (verdict == Verdict.NEW && tagged && cause == Asdu.SPONTANEOUS && copies > 0) {
-            owed.put(report.point(), new Owed(copies - 1, nanos));
+        if (verdict == Verdict.NEW && tagged && cause == Asdu.SPONTANEOUS && owed.settle(report, nanos)) {
             ofPoint.forEach(change -> change.mayBeUndone = true);
             verdict = Verdict.DOUBTFUL;
         }
@@ -145,8 +138,11 @@ final class Echoes {
         if (tagged) {
             // Copies come in order, so no earlier change will have one.
             ofPoint.clear();
-        } else if (ofPoint.size() == MOST_CHANGES && ofPoint.removeFirst().awaitsCopy()) {
-            owed.put(report.point(), new Owed(Math.min(copies + 1, MOST_LEFT_OUT), nanos));
+        } else if (ofPoint.size() == MOST_CHANGES) {
+            Change dropped = ofPoint.removeFirst();
+            if (dropped.awaitsCopy()) {
+                owed.add(dropped.value, nanos);
+            }
         }
         ofPoint.add(new Change(report, tagged, cause, nanos));
         return Verdict.NEW;

@@ -58,6 +58,30 @@ final class EchoesTest {
         assertThat(report(0, true, Asdu.SPONTANEOUS, 102)).isEqualTo(Echoes.Verdict.NEW);
     }
 
+    @Test
+    void aNewValueIsNoCopyOfADroppedChange() {
+        IntStream.range(0, 100).forEach(step -> report(step, false, Asdu.SPONTANEOUS, 0));
+
+        assertThat(IntStream.range(0, 50).mapToObj(step -> report(1000 + step, true, Asdu.SPONTANEOUS, 1 + step)))
+                .containsOnly(Echoes.Verdict.NEW);
+    }
+
+    @Test
+    void equalValuesAreInDoubtForFiveMinutesAtMost() {
+        IntStream.range(0, 1000).forEach(step -> report(step % 2, false, Asdu.SPONTANEOUS, 0));
+        IntStream.rangeClosed(1, 300).forEach(step -> report(step % 2, true, Asdu.SPONTANEOUS, step));
+
+        assertThat(report(1, true, Asdu.SPONTANEOUS, 301)).isEqualTo(Echoes.Verdict.NEW);
+    }
+
+    @Test
+    void noCopyIsNewThoughThereAreTooManyValuesToKeep() {
+        IntStream.range(0, 20_000).forEach(step -> report(step, false, Asdu.SPONTANEOUS, 0));
+
+        assertThat(IntStream.range(0, 20_000).mapToObj(step -> report(step, true, Asdu.SPONTANEOUS, 1)))
+                .doesNotContain(Echoes.Verdict.NEW);
+    }
+
     /** An open bug. It counts as skipped while it shows, and fails once it does not. */
     @Test
     void norIsOneThatTheBacklogHeldForOverFiveMinutes() {

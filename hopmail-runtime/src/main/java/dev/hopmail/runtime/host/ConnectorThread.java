@@ -191,6 +191,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
         public void stillUp() {
             connection.stillUp();
         }
+
+        @Override
+        public void pastRepeats() {
+            connection.pastRepeats();
+        }
     }
 
     private interface Review {

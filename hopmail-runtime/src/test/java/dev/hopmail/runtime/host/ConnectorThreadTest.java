@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Spool;
 import dev.hopmail.client.Source;
+import java.lang.reflect.Method;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -35,6 +37,14 @@ class ConnectorThreadTest {
 
     private static Connector.Command command(String id, Instant deadline) {
         return new Connector.Command(id, "crew", 1, "breaker", Payload.EMPTY, "host-1", deadline, null);
+    }
+
+    @Test
+    void noRelayLeavesAMethodToItsDefault() {
+        assertThat(ConnectorThread.class.getDeclaredClasses())
+                .filteredOn(relay -> Spool.class.isAssignableFrom(relay) || Spool.Connection.class.isAssignableFrom(relay))
+                .hasSize(2)
+                .allSatisfy(relay -> assertThat(relay.getMethods()).noneMatch(Method::isDefault));
     }
 
     @Test
