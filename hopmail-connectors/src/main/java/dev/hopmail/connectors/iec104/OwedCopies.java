@@ -13,7 +13,8 @@ final class OwedCopies {
     /** With no value, it stands for those of the point's values for which there was no room. */
     private record Said(String point, @Nullable PointValue value) {
         static Said by(PointValue report) {
-            return new Said(report.point(), new PointValue(report.point(), report.value(), report.flaws(), null, false));
+            return new Said(
+                    report.point(), new PointValue(report.point(), report.value(), report.flaws(), null, false));
         }
 
         Said anyValue() {

@@ -42,7 +42,8 @@ class ConnectorThreadTest {
     @Test
     void noRelayLeavesAMethodToItsDefault() {
         assertThat(ConnectorThread.class.getDeclaredClasses())
-                .filteredOn(relay -> Spool.class.isAssignableFrom(relay) || Spool.Connection.class.isAssignableFrom(relay))
+                .filteredOn(
+                        relay -> Spool.class.isAssignableFrom(relay) || Spool.Connection.class.isAssignableFrom(relay))
                 .hasSize(2)
                 .allSatisfy(relay -> assertThat(relay.getMethods()).noneMatch(Method::isDefault));
     }
