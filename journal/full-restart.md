@@ -58,6 +58,7 @@ so it does not measure a gain over the 28 s above.
 
 ## Asking clients again
 
-A home tells its clients to ask again at most every 200 ms. With depots that come back 300 ms apart, `PowerCutTest` misses its 1.3 s on 3 or 4 seeds of 10, also on `584301ab5`. Any change of timing can make its own seed one of them.
+A home told its clients to ask again at most every 200 ms. With depots that come back 300 ms apart, `PowerCutTest` then missed its 1.3 s on 3 or 4 seeds of 10, also on `584301ab5`. Any change of timing can make its own seed one of them.
 A gap of 100 ms took that case from 1.22 to 1.15 s on average, and to 1 miss in 10. But with depots that come back together, the slowest seed took 1.4 s where it took 1.1.
-`CrowdOfHostsTest` also failed on five seeds of five, against one of three at 200 ms, for no reason that was found. So the gap stays, and both stories still have little margin.
+`CrowdOfHostsTest` also failed on five seeds of five, against one of three at 200 ms, for no reason that was found. So the gap is 200 ms in a leader's first two seconds, and 100 ms after that.
+That case now takes 1.16 s on average and misses on 1 seed of 10, and the other stories keep their starts. **They still have little margin,** and so have `ForkedTermTest` and `SlowTailsTest`.

@@ -45,7 +45,9 @@ import java.util.function.LongSupplier;
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
     // A run of new leaders brings a few repeats, and not one each. Not in ticks, of which the repeats leave it few.
-    private static final long ASK_AGAIN_GAP_NANOS = 200_000_000;
+    private static final long ASK_AGAIN_GAP_NANOS = 100_000_000;
+    // A new leader hears of every group's leader at about the same time, so at first it gathers that news for longer.
+    private static final long NEW_NANOS = 2_000_000_000;
 
     private final GroupContext<HomeRecord> context;
     private final Names names;
@@ -61,6 +63,7 @@ final class HomeLeader {
     private final Holding unborn = new Holding();
 
     private boolean callsLost;
+    private final long ledAt;
     private long askedAgainAt;
 
     HomeLeader(
@@ -76,7 +79,8 @@ final class HomeLeader {
         this.outbound = outbound;
         this.floor = floor;
         this.desk = new Desk(context);
-        this.askedAgainAt = context.env().nanos();
+        this.ledAt = context.env().nanos();
+        this.askedAgainAt = ledAt;
         this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, shipper, mapCheck);
@@ -347,7 +351,8 @@ final class HomeLeader {
     void tick() {
         shipper.tick();
         forwarding.tick();
-        if (callsLost && context.env().nanos() - askedAgainAt >= ASK_AGAIN_GAP_NANOS) {
+        long gap = context.env().nanos() - ledAt < NEW_NANOS ? 2 * ASK_AGAIN_GAP_NANOS : ASK_AGAIN_GAP_NANOS;
+        if (callsLost && context.env().nanos() - askedAgainAt >= gap) {
             // A client's own questions are rationed, so after an outage thousands of its calls would take seconds.
             desk.askClientsAgain();
             callsLost = false;
