@@ -13,6 +13,8 @@ import java.util.UUID;
  */
 public record CreationGrant(
         String sender, String type, String prefix, @Since(8) String source) {
+    private static final String REMOVAL = "grant:";
+
     public CreationGrant(String sender, String type, String prefix) {
         this(sender, type, prefix, "");
     }
@@ -47,9 +49,13 @@ public record CreationGrant(
         return next != null && next.startsWith(start);
     }
 
+    public static boolean isRemoval(String entry) {
+        return entry.startsWith(REMOVAL);
+    }
+
     /** A digest, since names are long and entries are kept for good. */
     private String removalPrefix() {
-        return "grant:"
+        return REMOVAL
                 + UUID.nameUUIDFromBytes(
                         String.join("\n", sender, type, prefix + source).getBytes(StandardCharsets.UTF_8))
                 + ":";

@@ -155,19 +155,22 @@ public final class TailMatcher {
         }
         // Unless it has just repeated the others' last event, nothing shows that none came between.
         boolean takesOver = shared && !told && (event.opens() || (event.untimed() ? untimedByAnother() : isBehind()));
+        boolean follows = untimedByAnother();
         Verdict verdict = event.untimed() ? judgeUntimed(event) : judgeTimed(event, Math.min(eventMicros, nowMicros));
+        boolean leftOut = verdict == Verdict.LEFT_OUT || verdict == Verdict.DOUBTFUL;
         // Even if a gap stands for it, or its copy could come after later events.
-        changes = changes.with(event, takenMicros, tag);
-        if (verdict == Verdict.LEFT_OUT || verdict == Verdict.DOUBTFUL) {
+        changes = changes.with(event, takenMicros, tag, leftOut && follows && event.untimed());
+        if (leftOut) {
             return verdict;
         }
+        changes = follows ? changes.closed() : changes;
         refusals = refusals.after(event, tag);
         return takesOver ? Verdict.NEW_AFTER_GAP : verdict;
     }
 
     /** Whether only another process could tell it from a new event: the one that took its first report, or that refused it. */
     private boolean mayBeKnownElsewhere(Sighting event) {
-        return changes.mayHave(event, tag) || refusals.mayInclude(event, tag);
+        return changes.mayHave(event, tag, untimedHost.equals(host)) || refusals.mayInclude(event, tag);
     }
 
     private Verdict judgeTimed(Sighting event, long eventMicros) {

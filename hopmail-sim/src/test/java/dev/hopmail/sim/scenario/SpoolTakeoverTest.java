@@ -220,6 +220,36 @@ final class SpoolTakeoverTest {
     }
 
     @Test
+    void norDoesOneThatCameAndWentBetweenTwoEvents() {
+        Spool.Connection usual = connect(FIRST);
+        send(usual, "x", stationTime(0));
+        CreationGrant grant = CreationGrant.ofSource(SECOND, "device:rtu");
+        order(new RosterRequest.Allow(grant, true));
+        var _ = rig.isolate(rig.machine(SECOND));
+        send(connect(SECOND), "held", stationTime(0));
+        order(new RosterRequest.Allow(grant, false));
+        send(usual, "y", stationTime(0));
+        send(usual, "z", stationTime(0));
+
+        assertThat(heard()).isEqualTo("x@ gap y@ z@");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandbysWithheldCopyStopsItsHostsOnlyAfterALaterEvent(boolean overtaken) {
+        order(new RosterRequest.Allow(CreationGrant.ofSource(SECOND, "device:rtu"), true));
+        send(connect(FIRST), "x", null);
+        Spool.Connection standby = connect(SECOND);
+        send(standby, "on", null);
+        if (overtaken) {
+            send(standby, "later", stationTime(0));
+        }
+        send(connect(FIRST), "on", null);
+
+        assertThat(heard()).isEqualTo(overtaken ? "x gap later@ gap" : "x gap on");
+    }
+
+    @Test
     void anOlderEventThatNoDiskRefusedStillComesAfterAReboot() {
         Spool.Connection first = connect(FIRST);
         send(first, "x", stationTime(0));

@@ -3,6 +3,7 @@ package dev.hopmail.core.roster.state;
 import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Feature;
@@ -10,6 +11,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.source.SpoolLife;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -166,7 +168,7 @@ public final class RosterState {
             }
             case RosterRecord.EraTaken taken -> changeSettings(map().inEra(taken.era(), List.of()), version() + 1);
             case RosterRecord.QuorumsChosen chosen -> changeSettings(map().with(chosen.quorums()), version() + 1);
-            case RosterRecord.Granted granted -> changeSettings(map().granting(granted.grants()), version() + 1);
+            case RosterRecord.Granted granted -> changeGrants(granted.grants());
             case RosterRecord.PolicySet set -> changeSettings(map().withNewer(set.policy()), version() + 1);
             case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
@@ -246,6 +248,19 @@ public final class RosterState {
 
     public boolean knowsSpools() {
         return Feature.KNOWN_SPOOLS.existsAt(releases.level);
+    }
+
+    /** A device leaves a standby that loses its grant. */
+    private void changeGrants(List<CreationGrant> grants) {
+        if (knowsSpools()) {
+            Set<CreationGrant> kept = Set.copyOf(grants);
+            map().grants().stream()
+                    .filter(grant -> !kept.contains(grant))
+                    .map(grant -> DeviceNames.deviceOf(grant.source()))
+                    .filter(device -> !device.isEmpty())
+                    .forEach(register.handovers::add);
+        }
+        changeSettings(map().granting(grants), version() + 1);
     }
 
     private void reach(int level) {

@@ -6,6 +6,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
@@ -31,7 +32,7 @@ import java.util.function.Consumer;
 /**
  * Lets a host send under a device's name only if the device register gives it that device. Otherwise any host could raise
  * the device's position, and its true events would never act. The roster is asked once, and again when the map shows that the
- * host has lost a device. Its answer also says whether an earlier spool may have lost an agent's first events.
+ * host has lost a device, or that a grant was taken back. Its answer also says whether an earlier spool may have lost an agent's first events.
  */
 public final class DeviceRights {
     private static final long DENIAL_NANOS = 1_000_000_000;
@@ -43,7 +44,7 @@ public final class DeviceRights {
 
     private record Claim(String host, String device) {}
 
-    /** {@code rewired} is the host's mark in the map from before the roster was asked. */
+    /** {@code rewired} is the host's {@link DeviceRights#markOf mark} from before the roster was asked. */
     private record Finding(String assigned, long moves, long firstLife, long rewired, long nanos) {
         /** Whether no spool but one of that life can have had events of the device. */
         boolean vouchesFor(long life) {
@@ -71,6 +72,8 @@ public final class DeviceRights {
     private long waitingBytes;
     private boolean asking;
     private long askedNanos;
+    private int countedRevocations;
+    private long withdrawals;
 
     public DeviceRights(GroupContext<?> context, MapCheck roster) {
         this.context = context;
@@ -133,7 +136,7 @@ public final class DeviceRights {
     private boolean decide(Waiting call) {
         Claim claim = call.claim();
         Finding finding = known.get(claim);
-        if (finding == null || finding.rewired() != rewiredOf(claim.host()) || mayBeOutdated(finding, call)) {
+        if (finding == null || finding.rewired() != markOf(claim.host()) || mayBeOutdated(finding, call)) {
             return false;
         } else if (call.granted() || finding.assigned().equals(claim.host())) {
             call.pass().accept(finding);
@@ -157,9 +160,21 @@ public final class DeviceRights {
         return context.topology().isGranted(source) || context.topology().isGranted(source + DeviceNames.SPOOL);
     }
 
-    private long rewiredOf(String name) {
+    /** It rises whenever one of that host's devices may have left it, or left a standby. */
+    private long markOf(String name) {
         ClusterMap.Host host = context.topology().host(name);
-        return host == null ? -1 : host.rewired();
+        return host == null ? -1 : host.rewired() + withdrawnGrants();
+    }
+
+    private long withdrawnGrants() {
+        int revocations = context.topology().revocations();
+        if (revocations != countedRevocations && context.env().levels().has(Feature.KNOWN_SPOOLS)) {
+            countedRevocations = revocations;
+            withdrawals = context.topology().map().revoked().stream()
+                    .filter(CreationGrant::isRemoval)
+                    .count();
+        }
+        return withdrawals;
     }
 
     public void tick() {
@@ -194,7 +209,7 @@ public final class DeviceRights {
                 .limit(Limits.HOST_FILTERS)
                 .toList();
         Map<String, Long> marks = new HashMap<>();
-        claims.forEach(claim -> marks.put(claim.host(), rewiredOf(claim.host())));
+        claims.forEach(claim -> marks.put(claim.host(), markOf(claim.host())));
         List<HostFilter> filters = claims.stream()
                 .map(claim -> HostFilter.all().withDevice(claim.device()))
                 .toList();
