@@ -86,3 +86,5 @@ Certificates, rights and revocation. [The index](../README.md) lists the other f
 - [A token that was bound to a key worked without that key](bound-token-passes-for-a-bearer.md)
 - [A region's reader could read another region's broadcast](regions-reader-sees-a-broadcast.md)
 - [A stolen issuer makes any identity (K34, open)](stolen-issuer-makes-an-admin.md)
+- [Login waited a minute for a frozen server](login-waits-out-a-frozen-server.md)
+- [Removing a host voided the requests of a sender who still had its grant](removed-host-voids-a-request.md)

@@ -112,3 +112,4 @@ Memory, backlog and overload. [The index](../README.md) lists the other folders.
 - [A listing of holds on hosts delayed the emergency stop by 25 s](listing-host-holds-delays-emergency-stop.md)
 - [Many small loads failed their host](small-loads-fail-their-host.md)
 - [Unknown outcomes delayed the emergency stop's answer](unknown-outcomes-delay-the-stop.md)
+- [Many open questions ended their host](open-questions-end-their-host.md)

@@ -149,3 +149,4 @@ Deploys, drains, upgrades, placement and monitoring. [The index](../README.md) l
 - [Rejected mail made `hopmail status` fail](rejected-mail-fails-status.md)
 - [A send hangs as a new server takes its leads](send-hangs-as-new-server-takes-leads.md)
 - [Slow spells heaped depots on some servers](slow-spells-heap-depots.md)
+- [A host's leak paused a sound agent beside busy neighbours](leak-pauses-agent-beside-busy-neighbour.md)

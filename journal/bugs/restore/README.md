@@ -149,3 +149,6 @@ Backups, restores and rollbacks. [The index](../README.md) lists the other folde
 - [`trust-disk` counted a log that was known to be damaged](trust-disk-hides-known-damage.md)
 - [Hosts that started while a site was lost could not pledge themselves](restarted-hosts-cannot-pledge.md)
 - [`deploy --canary` said that a canary went on after a restore](withdrawn-canary-is-said-to-go-on.md)
+- [A region's hold reached every region once a host had handed it in](handed-in-hold-is-widened.md)
+- [A salvage kept too much for its level, or too little](salvage-misjudges-its-level.md)
+- [A restore after a salvage let a device leave a held host](second-restore-frees-forgotten-device.md)

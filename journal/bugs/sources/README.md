@@ -158,3 +158,9 @@ Sources, bridges and devices' events. [The index](../README.md) lists the other 
 - [A topic that became compacted was no gap](topic-that-becomes-compacted-is-no-gap.md)
 - [A bridge spun after its clock had gone back](unnumbered-bridge-spins-after-its-clock-went-back.md)
 - [A grant that was taken back hid lost events](withdrawn-grant-hides-lost-events.md)
+- [A host and its standby withheld each other's event](host-and-standby-withhold-each-others-event.md)
+- [A copy without a time acts again after its point's next change](late-untimed-copies-act-again.md)
+- [A restart in a long backlog doubles changes](restart-in-a-long-backlog-doubles-all.md)
+- [Events with a time passed for copies of other values](stamped-events-pay-for-unstamped-ones.md)
+- [A standby that brought nothing left no gap](standby-that-brought-nothing-leaves-no-gap.md)
+- [A connection's start outlasted its 46 frames](start-outlasts-its-46-frames.md)

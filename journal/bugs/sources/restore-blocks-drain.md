@@ -11,3 +11,5 @@
 **Test.** `SpoolTest.aRestoresGapForADeviceThatHasGoneKeepsNoHostAndRaisesNoAlert`, and the test after it.
 
 **Cost.** A silent device that is assigned again gives its gap that much later. Each try is a small write.
+
+**Still open.** The tester's script, `restore-blocks-drain`, failed on real processes with this fix in place. The host still warned that its events wait. That is not traced.

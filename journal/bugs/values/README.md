@@ -94,3 +94,4 @@ Messages and state as JSON. [The index](../README.md) lists the other folders.
 - [The manual's way to change a message paused agents at a rollback](advised-changes-break-rollback.md)
 - [A deploy dropped a step that a late host could still wait for](deploy-misses-host-with-older-code.md)
 - [A deploy dropped a step whose name the code puts together](deploy-misses-step-whose-name-is-made.md)
+- [A deploy dropped a step whose name came as another step's context](deploy-misses-step-named-by-a-context.md)
