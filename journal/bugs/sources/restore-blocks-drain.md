@@ -12,4 +12,4 @@
 
 **Cost.** A silent device that is assigned again gives its gap that much later. Each try is a small write.
 
-**Still open.** The tester's script, `restore-blocks-drain`, failed on real processes with this fix in place. The host still warned that its events wait. That is not traced.
+**Still open.** The tester's script, `restore-blocks-drain`, failed on real processes with this fix in place. It restores within seconds of the device's move, so the segment with the last three events is still there. The new era sends those again, and they are denied for good. No fix was tried for that.
