@@ -36,8 +36,9 @@ These later testers each worked for 20 to 60 minutes, on crowded cores. The firs
 | `4bd718da` | `swap_host` alone, seed 910001 | No promise broke. The judge missed two plants about deadlines, and caught all 111 once it was mended |
 | `403f1cab` | `default`, seed 940001, 150 s | 54,730 acknowledged under 51 faults. D10 broke, since [the audit feed left out the planner's moves](bugs/operations/planner-leans-on-the-audit-trail.md). All else held |
 | `449c7cb1` | The same, with that fixed | Passed: 88,077 acknowledged under 49 faults, and all 111 plants caught |
+| `34042a24d` | `upgrade`, seed 31012, 120 s, run by an author of the fixes | Passed: 72,770 acknowledged under 47 faults, and all 111 plants caught |
 
-The other layouts have not run on this release.
+`wide`, `five` and `district1` have not run on this release.
 
 ## The fault scripts
 
